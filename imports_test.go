@@ -16,7 +16,7 @@ const module = "github.com/rangefeed/rangefeed/"
 // parts are the trees that must stay apart. Any other package is a leaf.
 var parts = []string{
 	"client", "cmd", "compare", "examples", "integration",
-	"internal/control", "internal/store", "internal/capture", "internal/sink", "internal/lab",
+	"internal/control", "internal/store", "internal/capture", "internal/sink", "internal/backup", "internal/lab",
 }
 
 func within(pkg string, trees ...string) bool {
@@ -31,13 +31,14 @@ func forbidden(from, to string) string {
 		return "the checker shares no logic with what it checks"
 	case samePart, within(from, "cmd", "compare", "integration", "internal/lab"):
 		return ""
-	case within(from, "internal/sink") && within(to, "internal/objects", "internal/archive"):
+	case within(from, "internal/sink") && within(to, "internal/objects"),
+		within(from, "internal/sink/backup") && within(to, "internal/archive", "internal/change", "proto/pb"):
 		return "" // These are places and formats to write to, and know nothing of a cluster.
 	case within(from, "internal/sink", "examples") && !within(to, "client"):
 		return "sinks and examples are ordinary consumers: add what they need to client/"
 	case within(from, "client") && within(to, "internal/node", "internal/uplink"):
 		return "clients must not link a server"
-	case within(to, "client") && within(from, "internal/sink", "examples", "internal/capture/serve"):
+	case within(to, "client") && within(from, "internal/sink", "internal/backup", "examples", "internal/capture/serve"):
 		return "" // A capture node reads the other shards as any client would.
 	case within(to, parts...):
 		return "the roles meet only through proto/ and the leaves: move what they share into a leaf"

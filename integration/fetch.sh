@@ -1,7 +1,7 @@
 #!/bin/bash
 # Fetches the outside systems and clients that the integration tests run, into
 # .cache/integration. Each is fetched again only when its recipe changes.
-# With the argument "peers" it fetches only what compare/ runs.
+# With the argument "peers" it fetches only what compare/ runs. The rest needs micromamba.
 set -euo pipefail
 cd "$(dirname "$0")"
 cache=$(cd .. && pwd)/.cache/integration
@@ -35,6 +35,10 @@ fetch_engines() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable
 # The release that pip installs under most versions of Python.
 fetch_python-old() { "$cache/python/bin/pip" install --quiet --disable-pip-version-check --no-deps --target "$1" tikv-client==0.0.3; }
 fetch_ycsb() { (cd ycsb && CGO_ENABLED=0 go build -o "$1/go-ycsb" github.com/pingcap/go-ycsb/cmd/go-ycsb); }
+fetch_seaweedfs() {
+  command -v micromamba >/dev/null || { echo "install micromamba first, which fetches SeaweedFS from conda-forge: see https://mamba.readthedocs.io" >&2 && exit 1; }
+  micromamba create --yes --quiet --prefix "$1" --channel conda-forge seaweedfs=4.18
+}
 
 missing=()
 compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || command -v initdb >/dev/null || missing+=(postgresql)
@@ -61,6 +65,7 @@ if [ "${1:-}" = peers ]; then
   exit
 fi
 
+once seaweedfs
 once ycsb ycsb/go.mod &
 ycsb=$!
 once python python/requirements.txt &

@@ -17,7 +17,12 @@ func newRestore() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore",
 		Short: "Have a cluster serve from a backup",
-		Long: `Control does not serve from directories that were copied, as by tar, cp or rsync,
+		Long: `With --from, fill a new, empty cluster of any size from a location that "rangefeed backup"
+wrote, and from its log. The cluster serves nobody meanwhile, and serves once its stores
+have counted everything again. If the command is interrupted, run it again.
+The original cluster is not touched.
+
+Control does not serve from directories that were copied, as by tar, cp or rsync,
 until you say what they are.
 
 With --copied they are a backup. The cluster gets a new id, so that no client takes
@@ -26,16 +31,27 @@ since. Each consumer and sink must accept that loss once.
 
 With --moved they are the latest directories, and have only changed disks. The
 cluster keeps its id. Nothing checks that, so never say it of a backup.`,
-		Example: "  rangefeed restore --copied",
-		Args:    cobra.NoArgs,
+		Example: `  rangefeed restore --from /mnt/backups
+  rangefeed restore --from s3://vault/rangefeed --at 2027-01-01T09:00:00Z
+  rangefeed restore --copied`,
+		Args: cobra.NoArgs,
 	}
 	flags := newAdminFlags(cmd)
 	copied := cmd.Flags().Bool("copied", false, "the nodes' directories are a backup: serve them under a new cluster id")
 	moved := cmd.Flags().Bool("moved", false, "control's directories are the latest, on other disks: keep the cluster id")
+	restoreFrom := restoreFromFlags(cmd, flags)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !*copied && !*moved && cmd.Flags().Changed("from") {
+			return restoreFrom()
+		}
+		if *copied || *moved {
+			if err := refuseUnused(cmd, "with --copied or --moved", "from", "at", "backup", "s3-endpoint"); err != nil {
+				return err
+			}
+		}
 		switch {
 		case *copied == *moved:
-			return usageErrorf("give either --copied or --moved")
+			return usageErrorf("give one of --from, --copied and --moved")
 		case *copied:
 			return decideOnCopies(cmd, flags, (*client.Admin).RestoreCopied)
 		}

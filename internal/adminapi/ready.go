@@ -23,6 +23,9 @@ func (s *Status) WhyNotReady() string {
 	if slices.ContainsFunc(s.Stores, func(store Store) bool { return len(store.WaitsFor) > 0 }) {
 		more += "; a restarted store waits for another"
 	}
+	if s.Restoring {
+		more += "; `rangefeed restore` has begun, and has not finished"
+	}
 	if s.Leaderless == 0 && s.UnderReplicated == 0 && more == "" {
 		return ""
 	}

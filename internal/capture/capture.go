@@ -69,7 +69,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	defer c.history.Close()
 	c.started = make(chan struct{})
 	c.front, err = serve.New(n, serve.Config{
-		Control: link, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline, Unanswered: c.unanswered,
+		Control: uplink.ForFeeds{Link: link}, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline, Unanswered: c.unanswered,
 		WithoutQuorum: c.withoutQuorum,
 		OpenPrevious:  func(follow bool) serve.KeptValues { return c.current.Load().previous.Open(follow) },
 	})

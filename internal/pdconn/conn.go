@@ -88,13 +88,17 @@ func (c *Conn) meet(ctx context.Context, addrs []string, tlsConfig *tls.Config, 
 		return err
 	}
 	var found pdpb.GetMembersResponse
+	var reason error
 	for {
 		if err = c.Invoke(ctx, "/pdpb.PD/GetMembers", &pdpb.GetMembersRequest{}, &found); err == nil {
 			break
 		}
+		if reason == nil || status.Code(err) != codes.DeadlineExceeded && ctx.Err() == nil { // The end of the wait says less than a refusal.
+			reason = err
+		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("no control node answers at %s; is the cluster running? %w", strings.Join(addrs, ","), err)
+			return fmt.Errorf("no control node answers at %s; is the cluster running? %w", strings.Join(addrs, ","), reason)
 		case <-time.After(hedgeDelay):
 		}
 	}

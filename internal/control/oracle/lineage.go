@@ -24,6 +24,8 @@ type Break struct {
 	// Cause, if set, declares that commits above LostFrom may be lost, and says what happened.
 	Cause    string
 	LostFrom timestamp.TS
+	// Inherited, if set, are the timelines of a parent whose history up to LostFrom has been loaded into this cluster.
+	Inherited timeline.Chain
 }
 
 var errTimelineEnded = errors.New("a new timeline has begun meanwhile: try again")
@@ -50,6 +52,9 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 			return errTimelineEnded
 		}
 		end = timestamp.TS(r.Mark)
+		if b.Inherited != nil {
+			timelines = timelines.Inherit(b.Inherited, b.LostFrom, timelines.NextID(end, ^random))
+		}
 		next := timelines.NextID(end, random)
 		if b.Parent != nil {
 			parent := proto.CloneOf(b.Parent)

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +34,8 @@ const (
 	// maxLanes is how many ranges a call reads at once. An old change takes a read of the disk
 	// to itself, and one read after another is no faster than a large store is written.
 	maxLanes = 8
+	// An answer that has reached growAtOnceBytes gets room for its whole allowance. Growing by steps costs twice as much as the read.
+	growAtOnceBytes = 16 << 10
 )
 
 // Ranges is the store as its loop sees it. *publisher.Core is one.
@@ -237,7 +240,12 @@ type outcome struct {
 }
 
 func (r *read) readPart(step *scan.Step, part scan.Part) (o outcome) {
-	visit := func(c change.Change) { o.changes = o.changes.Append(c) }
+	visit := func(c change.Change) {
+		if len(o.changes) >= growAtOnceBytes {
+			o.changes = slices.Grow(o.changes, max(step.Allowance, 0))
+		}
+		o.changes = o.changes.Append(c)
+	}
 	if r.sums() {
 		var scratch change.Block
 		visit = func(c change.Change) {

@@ -89,6 +89,9 @@ func (ap *applier) applyEffects(r *replica, e *txn.Effects) bool {
 			ap.observer.Commit(r.rangeID, c)
 		}
 	})
+	if e.Loads() { // They bypass the log of recent changes.
+		r.tail = recent.Unknown(r.table.LastWrite)
+	}
 	written := int(r.table.Bytes - before)
 	ap.storage.countLocks(r.table, 1)
 	if holder != nil {

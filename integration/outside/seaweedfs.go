@@ -1,0 +1,56 @@
+//go:build integration
+
+package outside
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const s3Key, s3Secret, s3Region = "tester", "testers-secret", "us-east-1"
+
+// SeaweedFS is a real S3 server with one bucket. It checks signatures.
+type SeaweedFS struct {
+	*server
+	Addr, Bucket string
+}
+
+// StartSeaweedFS runs it for the length of the test, on loopback and without telemetry.
+func StartSeaweedFS(t testing.TB) *SeaweedFS {
+	addr, port := address(t)
+	s := &SeaweedFS{server: newServer(t), Addr: addr, Bucket: "vault"}
+	args := []string{
+		"server", "-dir=" + s.dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=32",
+		"-s3", "-s3.port=" + port, "-s3.port.iceberg=0", "-s3.localSocket=" + filepath.Join(s.dir, "s3.sock"), "-filer.localSocket=" + filepath.Join(s.dir, "filer.sock"),
+	}
+	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
+		_, port := address(t)
+		args = append(args, "-"+flag+"="+port)
+	}
+	s.command = func() *exec.Cmd {
+		cmd := exec.Command(Fetched("seaweedfs", "bin", "weed"), args...)
+		cmd.Dir, cmd.Env = s.dir, append(os.Environ(), s.Env()...)
+		return cmd
+	}
+	client, err := minio.New(addr, &minio.Options{Region: s3Region, Creds: credentials.NewStaticV4(s3Key, s3Secret, ""), MaxRetries: 1})
+	must(t, err)
+	s.ready = func(ctx context.Context) error {
+		_ = client.MakeBucket(ctx, s.Bucket, minio.MakeBucketOptions{}) // It is there after a restart.
+		_, err := client.PutObject(ctx, s.Bucket, "ready", strings.NewReader("yes"), 3, minio.PutObjectOptions{})
+		return err
+	}
+	s.Start()
+	return s
+}
+
+// Env returns the variables that give a client its credentials.
+func (*SeaweedFS) Env() []string {
+	return []string{"AWS_ACCESS_KEY_ID=" + s3Key, "AWS_SECRET_ACCESS_KEY=" + s3Secret, "AWS_REGION=" + s3Region}
+}

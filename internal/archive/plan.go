@@ -1,0 +1,153 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Contents are the backups and logs of a location.
+type Contents struct {
+	Cluster uint64
+	Backups []Backup
+	Logs    []*Log
+}
+
+// Contents reads the manifests and the segments, but no data.
+func (a *Archive) Contents(ctx context.Context) (c Contents, err error) {
+	if c.Cluster, err = a.Cluster(ctx); err != nil {
+		return c, err
+	}
+	if c.Backups, err = a.Backups(ctx); err != nil {
+		return c, err
+	}
+	c.Logs, err = a.Logs(ctx)
+	return c, err
+}
+
+// A LogFile is wanted for its changes above From, and at or below Until.
+type LogFile struct {
+	*pb.ArchiveChanges
+	From, Until timestamp.TS
+}
+
+// Whole reports whether all of the file's changes are wanted.
+func (f LogFile) Whole() bool { return uint64(f.From) < f.First && f.Last <= uint64(f.Until) }
+
+// Reach returns how far the logs go on from a timestamp without a gap.
+func (c Contents) Reach(from timestamp.TS) timestamp.TS {
+	reached, _ := c.cover(from, timestamp.Max)
+	return reached
+}
+
+// cover may pass from one log to another, which is how the number of partitions is changed.
+func (c Contents) cover(from, until timestamp.TS) (reached timestamp.TS, files []LogFile) {
+	for reached = from; ; from = reached {
+		for _, l := range c.Logs {
+			var more []LogFile
+			reached, more = l.cover(reached, until)
+			files = append(files, more...)
+		}
+		if reached == from {
+			return reached, files
+		}
+	}
+}
+
+// base returns the last backup at or below a timestamp that was completed.
+func (c Contents) base(at timestamp.TS) (Backup, bool) {
+	for _, b := range slices.Backward(c.Backups) {
+		if b.TS <= at && !b.Unfinished() {
+			return b, true
+		}
+	}
+	return Backup{}, false
+}
+
+// obstacle returns why the logs stop at reached, if there are signs that they should go further.
+func (c Contents) obstacle(reached timestamp.TS) error {
+	for _, l := range c.Logs {
+		from, until := l.Extent()
+		partition, absent := l.Absent()
+		goesFurther := func(other *Log) bool {
+			_, end := other.Extent()
+			return end > until
+		}
+		switch {
+		case l.damagedEnd != nil && !slices.ContainsFunc(c.Logs, goesFurther):
+			return l.damagedEnd
+		case until <= reached:
+		case len(l.Damage) > 0:
+			return l.Damage[len(l.Damage)-1]
+		case from > reached:
+			return fmt.Errorf("log %q begins only at %s", l.Name, Moment(from))
+		case absent:
+			return fmt.Errorf("log %q has nothing of partition %d/%d", l.Name, partition, l.Partitions)
+		}
+	}
+	return nil
+}
+
+// Moment spells a timestamp out together with its time.
+func Moment(ts timestamp.TS) string {
+	return fmt.Sprintf("%s (%s)", ts, ts.Time().Format("2006-01-02T15:04:05.000Z"))
+}
+
+// A Plan lists all that a restore reads.
+type Plan struct {
+	Manifest *pb.ArchiveManifest
+	// Spans tile all keys, in order.
+	Spans []*pb.ArchiveRows
+	// Log has each change above the backup's timestamp, and at or below At, exactly once.
+	Log []LogFile
+	At  timestamp.TS
+	// Parent is the backup's origin, with the timelines as of At.
+	Parent *pb.ArchiveOrigin
+}
+
+// Plan returns how to restore to a timestamp, once it has seen that all the files are there. The timestamp Max means
+// the latest. That is an error, and not an earlier timestamp, if damage or a gap hides it.
+// The plan starts from the given backup, or with 0 from the last that can serve.
+func (a *Archive) Plan(ctx context.Context, backup, until timestamp.TS) (*Plan, error) {
+	c, err := a.Contents(ctx)
+	if err != nil {
+		return nil, err
+	}
+	base, found := c.base(min(until, cmp.Or(backup, until)))
+	switch first := slices.IndexFunc(c.Backups, func(b Backup) bool { return !b.Unfinished() }); {
+	case first < 0:
+		return nil, a.noBackup()
+	case backup > until:
+		return nil, fmt.Errorf("cannot restore to %s from the later backup at %s", Moment(until), Moment(backup))
+	case backup != 0 && base.TS != backup:
+		return nil, fmt.Errorf("%s holds no complete backup at %s: see `rangefeed backup list`", a, Moment(backup))
+	case !found:
+		return nil, fmt.Errorf("cannot restore to %s: the oldest backup in %s is at %s", Moment(until), a, Moment(c.Backups[first].TS))
+	case base.Damage != nil:
+		return nil, base.Damage
+	}
+	p := &Plan{Manifest: base.Manifest}
+	if p.At, p.Log = c.cover(base.TS, until); p.At < until {
+		if obstacle := c.obstacle(p.At); obstacle != nil {
+			return nil, fmt.Errorf("cannot restore beyond %s, because %w: to accept the loss of what follows, give --at %s", Moment(p.At), obstacle, p.At)
+		} else if until != timestamp.Max {
+			return nil, fmt.Errorf("cannot restore to %s: the backup before that and its log reach only %s", Moment(until), Moment(p.At))
+		}
+	}
+	p.Parent = proto.CloneOf(p.Manifest.Origin)
+	p.Parent.Timelines = c.timelinesUpTo(p.Parent, p.At)
+	if p.Spans, err = a.Spans(ctx, p.Manifest); err != nil {
+		return nil, err
+	}
+	files := filesOf(p.Spans)
+	for _, f := range p.Log {
+		files = append(files, f.File)
+	}
+	return p, a.checkPresent(ctx, files)
+}

@@ -1,0 +1,144 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Retention says what Prune must keep. The latest complete backup is always kept.
+type Retention struct {
+	// Backups is how many of the latest complete ones to keep.
+	Backups int
+	// Since keeps all that a restore to this timestamp, or to a later one, needs.
+	Since timestamp.TS
+}
+
+// A Pruning is what lies before the oldest backup that is to be kept.
+type Pruning struct {
+	Oldest   Backup
+	Backups  []Backup
+	Segments int
+	below    map[Slot]uint64 // The number of the first segment to keep.
+}
+
+// PlanPruning removes nothing.
+func (a *Archive) PlanPruning(ctx context.Context, keep Retention) (*Pruning, error) {
+	c, err := a.Contents(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p, kept := &Pruning{below: map[Slot]uint64{}}, 0
+	for i, b := range slices.Backward(c.Backups) {
+		if !b.Unfinished() && (kept < max(keep.Backups, 1) || p.Oldest.TS > keep.Since) {
+			p.Oldest, p.Backups, kept = b, c.Backups[:i], kept+1
+		}
+	}
+	if kept == 0 {
+		return nil, a.noBackup()
+	}
+	for _, l := range c.Logs {
+		for partition, segments := range l.segments {
+			n := 0
+			for n < len(segments)-1 && segments[n].Until <= uint64(p.Oldest.TS) { // The sink resumes from the last.
+				n++
+			}
+			p.below[Slot{l.Name, partition}], p.Segments = segments[n].number, p.Segments+n
+		}
+	}
+	return p, nil
+}
+
+// Prune first reads all of the oldest backup that stays, and removes nothing if that is damaged.
+// It may run beside a backup and a log, and may be repeated if it was cut short.
+func (a *Archive) Prune(ctx context.Context, p *Pruning, meter Meter) error {
+	if c := (checker{Archive: a}); len(p.Backups) > 0 || p.Segments > 0 {
+		if err := cmp.Or(c.addBackup(ctx, p.Oldest), c.run(ctx, meter)); err != nil {
+			return err
+		} else if len(c.problems) > 0 {
+			return fmt.Errorf("nothing was removed, because the oldest backup to keep is unusable: %w: take a new backup, or keep more", c.problems[0])
+		}
+	}
+	for _, b := range p.Backups {
+		if err := a.RemoveBackup(ctx, b.TS); err != nil {
+			return err
+		}
+	}
+	for slot, below := range p.below {
+		if err := a.removeSegments(ctx, slot, below); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) removeSegments(ctx context.Context, slot Slot, below uint64) error {
+	files, err := a.listPartition(ctx, slot)
+	if err != nil {
+		return err
+	}
+	var data, groups []string
+	for _, f := range files {
+		if f.number >= below {
+			break
+		}
+		if !f.isSegment {
+			data = append(data, f.path)
+		} else if err := a.files.Remove(ctx, f.path); err != nil { // One by one, so that there never is a gap.
+			return err
+		}
+		if f.number/segmentsPerGroup < below/segmentsPerGroup {
+			groups = append(groups, path.Dir(f.path))
+		}
+	}
+	if err := a.remove(ctx, data); err != nil {
+		return err
+	}
+	return a.remove(ctx, slices.Compact(groups))
+}
+
+// RemoveBackup removes the manifest first, so that what a crash leaves cannot pass for a complete backup.
+func (a *Archive) RemoveBackup(ctx context.Context, ts timestamp.TS) error {
+	dir := backupDir(ts)
+	if err := a.files.Remove(ctx, dir+"manifest"); err != nil {
+		return err
+	}
+	if err := a.sweepBackup(ctx, dir, nil); err != nil {
+		return err
+	}
+	return cmp.Or(a.files.Remove(ctx, dir+"begun"), a.files.Remove(ctx, dir))
+}
+
+// sweepBackup removes a backup's notes of progress, and its pages and data files other than those to keep.
+func (a *Archive) sweepBackup(ctx context.Context, dir string, keep []*pb.ArchiveRef) error {
+	kept := make(map[string]bool, len(keep))
+	for _, f := range keep {
+		kept[f.Path] = true
+	}
+	names, err := a.files.List(ctx, dir+"data", "")
+	if err != nil {
+		return err
+	}
+	dirs := []string{dir + "progress/", dir + "index/"}
+	for _, name := range names {
+		if len(name) == len("ff") {
+			dirs = append(dirs, dir+"data/"+name+"/")
+		}
+	}
+	return each(ctx, dataFilesAtOnce, dirs, func(ctx context.Context, _ int, dir string) error {
+		paths, err := a.files.List(ctx, dir, "")
+		for i, name := range paths {
+			paths[i] = dir + name
+		}
+		return cmp.Or(err, a.remove(ctx, slices.DeleteFunc(paths, func(path string) bool { return kept[path] })))
+	})
+}
+
+func (a *Archive) remove(ctx context.Context, paths []string) error {
+	return each(ctx, smallFilesAtOnce, paths, func(ctx context.Context, _ int, path string) error { return a.files.Remove(ctx, path) })
+}

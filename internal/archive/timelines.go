@@ -1,0 +1,51 @@
+package archive
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// timelinesUpTo returns the chain against which a restored cluster judges its parent's positions: the
+// backup's, and then the timelines that the log has passed through. A timeline counts as settled only as far as
+// every partition of the log has followed it. A position beyond that must prove itself by its evidence.
+func (c Contents) timelinesUpTo(origin *pb.ArchiveOrigin, at timestamp.TS) timeline.Chain {
+	var chain timeline.Chain
+	for _, t := range origin.Timelines {
+		chain = append(chain, &pb.Timeline{Id: t.Id, Began: min(t.Began, origin.Ts), Settled: t.Settled, Mark: min(t.Mark, origin.Ts), Heard: t.Heard, Forgot: t.Forgot})
+	}
+	if len(chain) == 0 {
+		return nil
+	}
+	// The log entered each later timeline above from, and at or below until.
+	type entry struct{ from, until uint64 }
+	entries := map[uint64]entry{}
+	for _, l := range c.Logs {
+		for _, segments := range l.segments {
+			for _, s := range segments {
+				if p, err := timeline.Parse(s.History); err == nil && p.Timeline > chain.Current() && s.From < uint64(at) {
+					e := cmp.Or(entries[p.Timeline], entry{s.From, s.Until})
+					entries[p.Timeline] = entry{min(e.from, s.From), min(e.until, s.Until)}
+				}
+			}
+		}
+	}
+	clamp := func(ts uint64) uint64 { return min(max(ts, origin.Ts), uint64(at)) }
+	own := len(chain) - 1
+	for _, id := range slices.Sorted(maps.Keys(entries)) { // Ids rise.
+		chain = append(chain, &pb.Timeline{Id: id})
+	}
+	next := entry{uint64(at), uint64(at)}
+	for _, t := range slices.Backward(chain[own:]) {
+		t.Settled, t.Heard, t.Mark = clamp(next.from), clamp(next.from), clamp(next.until)
+		if e, later := entries[t.Id]; later {
+			next = entry{min(e.from, next.from), min(e.until, next.until)}
+			t.Began = clamp(next.until)
+		}
+	}
+	return chain
+}

@@ -1,0 +1,240 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// How many calls each store gets at once.
+	loadLanes, countLanes = 3, 2
+	// A restored range has about half of what would split it by default. A smaller
+	// backup is cut into rangesPerStore for each store, so that all of them work.
+	maxRangeBytes, minRangeBytes, rangesPerStore = 320 << 20, 1 << 20, 4
+	// maxClockWait is how far the backup may be ahead of the new cluster's clock.
+	maxClockWait = time.Minute
+)
+
+// RestoreOptions say what to restore. The zero value is the latest state that the location has.
+type RestoreOptions struct {
+	// At is the timestamp to restore to, and Backup that of the backup to start from.
+	At, Backup *timestamp.TS
+}
+
+// Restored describes a finished restore.
+type Restored struct {
+	client.Restore
+	Backup, At timestamp.TS
+	// Rows and Changes are what the stores have counted.
+	Rows, Changes *pb.ArchiveSum
+}
+
+// Restore fills an empty cluster, or goes on with the restore that it has begun. The cluster
+// serves no client from when this begins to write until the stores have counted all of it again.
+func (c *Cluster) Restore(ctx context.Context, from *archive.Archive, o RestoreOptions) (*Restored, error) {
+	r := &restore{Cluster: c, from: from, meter: &Meter{Log: c.log}, changes: &pb.ArchiveSum{}}
+	resumed := c.latest.Load().Restore.Unfinished()
+	if err := r.begin(ctx, o); err != nil {
+		return nil, err
+	}
+	var lacking []piece
+	var err error
+	if resumed {
+		lacking, err = r.countRows(ctx, "looking for the rows that are loaded already")
+	} else {
+		lacking = r.pieces()
+	}
+	if err == nil {
+		err = r.scatter(ctx)
+	}
+	if err == nil {
+		err = r.loadRows(ctx, lacking)
+	}
+	if err == nil {
+		err = r.replay(ctx)
+	}
+	for err == nil && r.record.Unfinished() {
+		err = r.proveAndFinish(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w. The cluster serves nobody until the restore has been run again, and has finished", err)
+	}
+	var status *client.ClusterStatus
+	if err := c.retry(ctx, func() (err error) {
+		if status, err = c.admin.Status(ctx); err == nil && status.Restoring {
+			return errors.New("a control node has yet to hear that the restore is complete")
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return &Restored{client.Restore{ClusterID: c.id(), Lineage: status.Lineage}, r.base(), r.plan.At, r.plan.Manifest.Sum, r.changes}, nil
+}
+
+type restore struct {
+	*Cluster
+	from    *archive.Archive
+	meter   *Meter
+	plan    *archive.Plan
+	record  *pb.RestoreRecord
+	changes *pb.ArchiveSum // What the log has between the backup and plan.At.
+}
+
+func (r *restore) base() timestamp.TS { return timestamp.TS(r.plan.Manifest.Origin.Ts) }
+
+func (r *restore) begin(ctx context.Context, o RestoreOptions) (err error) {
+	now := r.latest.Load()
+	backup, at := timestamp.TS(0), timestamp.Max
+	if begun := now.Restore; begun.Unfinished() { // The location may have gained a backup or more log since.
+		backup, at = timestamp.TS(begun.Parent.Ts), timestamp.TS(begun.At)
+		r.log.Info("resuming the restore that this cluster has begun")
+	}
+	if r.plan, err = r.from.Plan(ctx, *cmp.Or(o.Backup, &backup), *cmp.Or(o.At, &at)); err != nil {
+		return err
+	}
+	if ahead := r.plan.At.Sub(timestamp.TS(now.Origin.Ts)); ahead > maxClockWait {
+		return fmt.Errorf("%s lies %s ahead of this cluster's timestamps: set its control nodes' clocks right, or wait", archive.Moment(r.plan.At), ahead.Round(time.Second))
+	}
+	if err := r.await(ctx, func(now *pb.ArchiveOrigin) error {
+		if now.Ts <= uint64(r.plan.At) {
+			return fmt.Errorf("this cluster's timestamps have yet to pass %s", r.plan.At)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	if _, err := r.ranges(ctx, span.Span{}); err != nil {
+		return err
+	}
+	var files []byte
+	for _, f := range r.plan.Log {
+		for _, n := range [...]uint64{f.File.GetChecksum(), max(uint64(f.From), f.First-1), min(uint64(f.Until), f.Last)} {
+			files = binary.BigEndian.AppendUint64(files, n)
+		}
+	}
+	r.record, err = askControl(ctx, r.Cluster, pb.BackupsClient.BeginRestore,
+		&pb.RestoreRecord{Cluster: r.id(), Parent: r.plan.Parent, At: uint64(r.plan.At), Plan: xxhash.Sum64(files)})
+	if err == nil {
+		r.log.Info("restoring", "backup", archive.Moment(r.base()), "to", archive.Moment(r.plan.At))
+	}
+	return err
+}
+
+// pieces returns one for each of the backup's spans.
+func (r *restore) pieces() []piece {
+	pieces := make([]piece, len(r.plan.Spans))
+	for i, s := range r.plan.Spans {
+		pieces[i] = piece{s.Span(), i}
+	}
+	return pieces
+}
+
+// scatter makes the ranges while they are empty, and so cheap to move. No file straddles two of them.
+func (r *restore) scatter(ctx context.Context) error {
+	stores := uint64(max(len(r.latest.Load().Stores), 1))
+	target := min(max(r.plan.Manifest.Sum.GetRawBytes()/(stores*rangesPerStore), minRangeBytes), maxRangeBytes)
+	var keys [][]byte
+	var size uint64
+	for _, s := range r.plan.Spans {
+		if size >= target && s.File != nil {
+			keys, size = append(keys, s.Start), 0
+		}
+		size += s.Sum.GetRawBytes()
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	r.log.Info("making ranges", "count", len(keys)+1)
+	return r.retry(ctx, func() error { return r.admin.SplitAndScatter(ctx, keys...) })
+}
+
+func (r *restore) loadRows(ctx context.Context, lacking []piece) error {
+	lacking = slices.DeleteFunc(lacking, func(p piece) bool { return r.plan.Spans[p.item].File == nil })
+	var total uint64
+	for _, p := range lacking {
+		total += r.plan.Spans[p.item].Sum.GetRawBytes()
+	}
+	r.meter.Begin("loading rows", total)
+	return r.spread(ctx, job{loadLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
+		rows := r.plan.Spans[p.item]
+		resp, err := store.Load(ctx, &pb.LoadRequest{Target: target, Start: p.span.Start, End: p.span.End, Location: r.from.Location(), Rows: rows})
+		if err == nil && bytes.Equal(resp.End, rows.End) {
+			r.meter.Add(rows.Sum.GetRawBytes())
+		}
+		return resp.GetEnd(), err
+	}}, lacking)
+}
+
+// count returns, for each of the backup's spans, the sum of what the stores hold above from and at or below until.
+func (r *restore) count(ctx context.Context, what string, from, until timestamp.TS) ([]pb.ArchiveSum, error) {
+	r.meter.Begin(what, r.plan.Manifest.Sum.GetRawBytes())
+	var mu sync.Mutex
+	sums := make([]pb.ArchiveSum, len(r.plan.Spans))
+	return sums, r.spread(ctx, job{countLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
+		sum, err := store.Count(ctx, &pb.CountRequest{Target: target, Start: p.span.Start, End: p.span.End, From: uint64(from), Until: uint64(until)})
+		if rows := r.plan.Spans[p.item]; err == nil && bytes.Equal(p.span.End, rows.End) {
+			r.meter.Add(rows.Sum.GetRawBytes())
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		sums[p.item].Add(sum)
+		return p.span.End, err
+	}}, r.pieces())
+}
+
+// countRows returns the spans in which the stores do not hold exactly the backup's rows.
+func (r *restore) countRows(ctx context.Context, what string) ([]piece, error) {
+	sums, err := r.count(ctx, what, 0, r.base())
+	return slices.DeleteFunc(r.pieces(), func(p piece) bool { return sums[p.item].Matches(r.plan.Spans[p.item].Sum) }), err
+}
+
+const mismatchAdvice = "if a second run ends like this, something else has written to the cluster, so start again from empty directories"
+
+// proveAndFinish has the stores count every version that they hold. It leaves the restore
+// unfinished if a timeline has begun meanwhile, since they may then have lost what they had counted.
+func (r *restore) proveAndFinish(ctx context.Context) error {
+	now, err := r.survey(ctx)
+	if err != nil {
+		return err
+	}
+	wrong, err := r.countRows(ctx, "counting the rows again")
+	if err != nil {
+		return err
+	} else if len(wrong) > 0 {
+		return fmt.Errorf("the stores do not hold the backup's rows in %d spans, of which the first is %s: %s", len(wrong), wrong[0].span, mismatchAdvice)
+	}
+	sums, err := r.count(ctx, "counting the changes again", r.base(), timestamp.TS(now.Origin.Ts))
+	if err != nil {
+		return err
+	}
+	held := &pb.ArchiveSum{}
+	for i := range sums {
+		held.Add(&sums[i])
+	}
+	if !held.Matches(r.changes) {
+		return cmp.Or(r.noteReplayed(ctx, 0), fmt.Errorf("after the backup the stores hold %s, and the log has %s: %s",
+			held.Describe("changes"), r.changes.Describe("changes"), mismatchAdvice))
+	}
+	// Once the count is settled, control refuses any disk that lacks what was loaded.
+	if err := r.await(ctx, func(later *pb.ArchiveOrigin) error { return checkDurable(now.Origin, later.Timelines) }); err != nil && !isRefusal(err) {
+		return err
+	}
+	r.record, err = askControl(ctx, r.Cluster, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: r.id(), Timeline: timeline.Chain(now.Origin.Timelines).Current()})
+	return err
+}

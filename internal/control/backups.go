@@ -1,0 +1,68 @@
+package control
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/control/horizon"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// backupService is what `rangefeed backup` and `rangefeed restore --from` call.
+type backupService struct {
+	pb.UnimplementedBackupsServer
+	*server
+}
+
+// admit refuses a call while this node is not serving, or that is meant for another cluster.
+func (s backupService) admit(cluster uint64) error {
+	if err := s.serving(); err != nil || cluster == s.quorum.ClusterID() {
+		return unavailable(err)
+	}
+	return status.Errorf(codes.Aborted, "this is cluster %d, and not %d", s.quorum.ClusterID(), cluster)
+}
+
+func (s backupService) Survey(ctx context.Context, _ *pb.SurveyRequest) (*pb.SurveyResponse, error) {
+	holds, err := s.latestHorizon(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	if err := s.awaitColdStart(ctx); err != nil {
+		return nil, unavailable(err)
+	}
+	timelines, known := s.oracle.Timelines()
+	if !known {
+		return nil, unavailable(errNoTimelines)
+	}
+	now, err := s.now(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	resp := &pb.SurveyResponse{
+		Origin: &pb.ArchiveOrigin{Cluster: s.quorum.ClusterID(), Ts: uint64(now), Timelines: timelines, Consumers: s.policy().List(holds, "")},
+		Stores: map[uint64]string{}, Restore: s.restore.Local(),
+	}
+	for _, e := range s.roster.Local().Stores {
+		if e.Info.Reachable() && s.live.Up(e.Info.Id) {
+			resp.Stores[e.Info.Id] = e.Info.Address
+		}
+	}
+	return resp, nil
+}
+
+func (s backupService) Protect(ctx context.Context, req *pb.ProtectRequest) (*pb.ProtectResponse, error) {
+	if err := s.admit(req.Cluster); err != nil {
+		return nil, err
+	}
+	return &pb.ProtectResponse{}, unavailable(s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
+		if req.Release {
+			horizon.ReleaseBackup(r, timestamp.TS(req.Ts))
+		} else if err := horizon.HoldBackup(r, timestamp.TS(req.Ts)); err != nil {
+			return status.Error(codes.Aborted, err.Error())
+		}
+		return nil
+	}))
+}

@@ -1,0 +1,137 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/control/horizon"
+	"github.com/rangefeed/rangefeed/internal/control/oracle"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// These calls close an empty cluster to its clients while `rangefeed restore --from` fills it, and open it afterwards.
+
+const newClusterAdvice = "restore into a new cluster, whose nodes have started with empty directories"
+
+var errNotEmpty = status.Error(codes.Aborted, "this cluster has been written to, so nothing was changed: "+newClusterAdvice)
+
+// servingClients is serving, for transactions.
+func (s *server) servingClients() error {
+	if err := s.serving(); err != nil || !s.restore.Local().Unfinished() {
+		return err
+	}
+	return pb.ErrRestoring
+}
+
+func (s backupService) BeginRestore(ctx context.Context, req *pb.RestoreRecord) (*pb.RestoreRecord, error) {
+	if err := s.admit(req.Cluster); err != nil {
+		return nil, err
+	}
+	if len(req.Parent.GetTimelines()) == 0 || req.At < req.Parent.Ts {
+		return nil, status.Error(codes.InvalidArgument, "a restore needs a parent with its timelines, and a timestamp at or above the backup's")
+	}
+	begun, err := s.restore.Get(ctx)
+	if err == nil && begun.Parent == nil {
+		err = s.prepareRestore(ctx, req)
+	}
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	return s.updateRestore(ctx, func(r *pb.RestoreRecord) error {
+		switch {
+		case r.Parent == nil:
+			r.Cluster, r.Parent, r.At, r.Plan = req.Cluster, proto.CloneOf(req.Parent), req.At, req.Plan
+		case r.Finished != 0:
+			return status.Errorf(codes.Aborted, "this cluster has been restored already, from cluster %d to %d, and serves: to restore again, %s", r.Parent.Cluster, r.At, newClusterAdvice)
+		case r.Parent.Cluster != req.Parent.Cluster || r.Parent.Ts != req.Parent.Ts || r.At != req.At:
+			return status.Errorf(codes.Aborted, "this cluster has begun another restore, of backup %d of cluster %d to %d: finish that one, or %s",
+				r.Parent.Ts, r.Parent.Cluster, r.At, newClusterAdvice)
+		case r.Plan != req.Plan: // Other files now make up the same log.
+			r.Plan, r.ReplayedFiles = req.Plan, 0
+		}
+		return nil
+	})
+}
+
+// prepareRestore changes nothing in a cluster that is in use. A commit that slips in after it is found by the final count.
+func (s backupService) prepareRestore(ctx context.Context, req *pb.RestoreRecord) error {
+	if req.Parent.Cluster == req.Cluster || s.oracle.Lineage().Parent() != nil {
+		return status.Error(codes.Aborted, "this cluster is the backup's own, or was itself restored, so nothing was changed: "+newClusterAdvice)
+	}
+	now, err := s.now(ctx)
+	if err == nil {
+		err = s.audits.Scan(ctx, backfill.Keys{Kept: true}, 0, now, func(change.Block) error { return errNotEmpty })
+	}
+	if err != nil {
+		return err
+	}
+	return s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
+		if err := horizon.HoldBackup(r, timestamp.TS(req.Parent.Ts)); err != nil {
+			return status.Errorf(codes.Aborted, "%v: %s, before it is as old as its --gc-ttl", err, newClusterAdvice)
+		}
+		return nil
+	})
+}
+
+func (s backupService) updateRestore(ctx context.Context, change func(*pb.RestoreRecord) error) (*pb.RestoreRecord, error) {
+	if err := s.restore.Update(ctx, change); err != nil {
+		return nil, unavailable(err)
+	}
+	r, err := s.restore.Get(ctx)
+	return r, unavailable(err)
+}
+
+func (s backupService) NoteRestore(ctx context.Context, req *pb.RestoreRecord) (*pb.RestoreRecord, error) {
+	if err := s.admit(req.Cluster); err != nil {
+		return nil, err
+	}
+	return s.updateRestore(ctx, func(r *pb.RestoreRecord) error {
+		if r.Unfinished() && r.Plan == req.Plan {
+			r.ReplayedFiles = req.ReplayedFiles
+		}
+		return nil
+	})
+}
+
+// FinishRestore takes three steps, of which only the last opens the cluster. A repeat goes on where a failure has stopped it.
+func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreRequest) (*pb.RestoreRecord, error) {
+	if err := s.admit(req.Cluster); err != nil {
+		return nil, err
+	}
+	r, err := s.restore.Get(ctx)
+	if err != nil || !r.Unfinished() {
+		return r, unavailable(err)
+	}
+	if !s.oracle.Lineage().DescendsFrom(r.Parent.Cluster) {
+		if s.timeline() != req.Timeline {
+			return r, nil
+		}
+		if err := s.oracle.Declare(ctx, oracle.Break{
+			Timeline: req.Timeline, Parent: &pb.Ancestor{ClusterId: r.Parent.Cluster}, Inherited: r.Parent.Timelines, LostFrom: timestamp.TS(r.At),
+			Cause: fmt.Sprintf("the cluster was restored from a backup of cluster %d", r.Parent.Cluster),
+		}); err != nil {
+			return nil, unavailable(err)
+		}
+	}
+	if err := s.horizon.Update(ctx, func(h *pb.HorizonRecord) error { horizon.Inherit(h, r.Parent); return nil }); err != nil {
+		return nil, unavailable(err)
+	}
+	now, err := s.now(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	s.node.Log.Info("the restore is complete", "parent", r.Parent.Cluster, "at", r.At)
+	return s.updateRestore(ctx, func(r *pb.RestoreRecord) error {
+		if r.Unfinished() {
+			r.Finished, r.Parent = uint64(now), &pb.ArchiveOrigin{Cluster: r.Parent.Cluster, Ts: r.Parent.Ts}
+		}
+		return nil
+	})
+}

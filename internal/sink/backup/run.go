@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// headStart is how far back a log begins if there is no backup to begin at. One may be about to appear, with a timestamp just past.
+const headStart = 10 * time.Second
+
+// Run is sink.Run for a log. Of cfg.Keys, only the partition may be set.
+func Run(ctx context.Context, feed *client.Client, to *archive.Archive, cfg sink.Config) error {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	err := prepare(ctx, feed, to, &cfg)
+	if err == nil {
+		err = sink.Run(ctx, feed, destination{to}, cfg)
+	}
+	if isGap(err) {
+		return fmt.Errorf("%w. A log has no gaps, so this one ends here: start one under another --name, and then take a new backup", err)
+	}
+	return err
+}
+
+// prepare refuses another cluster's location before the sink has taken a name, and chooses where a new log begins.
+func prepare(ctx context.Context, feed *client.Client, to *archive.Archive, cfg *sink.Config) error {
+	trial, err := feed.Read(ctx, client.Options{Keys: cfg.Keys})
+	if err != nil {
+		return err
+	}
+	trial.Close()
+	cluster, err := archive.ClusterOf(trial.History())
+	if err != nil {
+		return err
+	}
+	if err := to.Claim(ctx, cluster); err != nil {
+		return err
+	}
+	_, last, err := to.LastSegment(ctx, archive.Slot{Log: cfg.Name, Partition: cfg.Keys.Partition.Index})
+	if err != nil || last > 0 || cfg.From != nil {
+		return err
+	}
+	backups, err := to.Backups(ctx)
+	if err != nil {
+		return err
+	}
+	var starts []client.Timestamp // The latest complete backup, and those that have begun since.
+	for _, b := range backups {
+		if b.Manifest != nil {
+			starts = nil
+		}
+		starts = append(starts, b.TS)
+	}
+	for _, ts := range append(starts, trial.From().Add(-headStart)) {
+		if earlier, err := feed.Read(ctx, client.Options{From: &ts, Keys: cfg.Keys}); err == nil {
+			earlier.Close()
+			cfg.From = &ts
+			break
+		} else if !isGap(err) {
+			return err
+		}
+	}
+	if cfg.From == nil || len(starts) == 0 || *cfg.From > starts[len(starts)-1] {
+		cfg.Log.Warn("the location has no backup that this log can follow, so take one with `rangefeed backup`: a log alone cannot be restored")
+	}
+	return nil
+}
+
+// isGap reports whether the cluster has refused a feed because it lacks some of its history.
+func isGap(err error) bool {
+	return errors.As(err, new(*client.DataLostError)) || errors.As(err, new(*client.ResumeTooOldError)) || errors.As(err, new(*client.HistoryDivergedError))
+}

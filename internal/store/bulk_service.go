@@ -1,0 +1,33 @@
+package store
+
+import (
+	"context"
+
+	"github.com/rangefeed/rangefeed/internal/store/bulk"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func (s *store) newBulkServer() *bulk.Server {
+	return bulk.NewServer(bulk.Config{
+		Check: func(t *pb.StreamTarget) error { return t.Check(s.cluster, s.id, s.link.Timeline) },
+		Read:  s.history.Read, Submit: s.Submit, Restoring: s.link.Restoring,
+	})
+}
+
+// bulkService passes the calls of backups and restores to whichever store is running.
+type bulkService struct {
+	pb.UnimplementedBulkServer
+	*process
+}
+
+func (b bulkService) Export(ctx context.Context, req *pb.ExportRequest) (*pb.ArchiveRows, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.ArchiveRows, error) { return s.bulk.Export(ctx, req) })
+}
+
+func (b bulkService) Load(ctx context.Context, req *pb.LoadRequest) (*pb.LoadResponse, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.LoadResponse, error) { return s.bulk.Load(ctx, req) })
+}
+
+func (b bulkService) Count(ctx context.Context, req *pb.CountRequest) (*pb.ArchiveSum, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.ArchiveSum, error) { return s.bulk.Count(ctx, req) })
+}

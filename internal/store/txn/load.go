@@ -1,0 +1,51 @@
+package txn
+
+import (
+	"bytes"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// LoadChanges returns the command that writes some changes of a backup at their own timestamps. It takes no locks, and
+// the feed is not told, so it is only for a cluster that serves nobody. Loads may be repeated, and applied in any order,
+// while nothing is collected. One below the horizon could revive a deleted key, so its reply is a *timestamp.TooOldError.
+// Otherwise the reply is nil.
+func LoadChanges(changes []change.Change) Command {
+	e := &Effects{op: opLoad, Writes: make([]Write, 0, len(changes))}
+	lowest, highest := changes[0].Key, changes[0].Key
+	oldest, latest := timestamp.Max, timestamp.TS(0)
+	for _, c := range changes {
+		w := Write{Key: c.Key, kind: mvcc.Put, value: c.Value}
+		if c.Delete {
+			w.kind = mvcc.Delete
+		}
+		e.add(w, len(c.Value))
+		e.loadedAt = append(e.loadedAt, c.TS)
+		oldest, latest = min(oldest, c.TS), max(latest, c.TS)
+		if bytes.Compare(c.Key, highest) > 0 {
+			highest = c.Key
+		} else if bytes.Compare(c.Key, lowest) < 0 {
+			lowest = c.Key
+		}
+	}
+	return Command{Kind: Continues, Puts: true, Latest: latest, Keys: [][]byte{lowest, highest}, Bytes: e.Bytes, Eval: func(r *Range) Outcome {
+		if oldest < r.Horizon {
+			return Outcome{Reply: &timestamp.TooOldError{TS: oldest, Horizon: r.Horizon}, Certain: true}
+		}
+		return Outcome{Effects: e}
+	}}
+}
+
+// Loads reports whether the effects are those of [LoadChanges].
+func (e *Effects) Loads() bool { return e.op == opLoad }
+
+func (a *Applier) load(t *Table, e *Effects) {
+	for i, w := range e.Writes {
+		// The transaction's start is not in a backup. No client of this cluster can have begun that early.
+		v := mvcc.Version{Key: w.Key, TS: e.loadedAt[i], Kind: w.kind, Start: e.loadedAt[i] - 1, Value: w.value}
+		t.Bytes += uint64(a.writer.Write(a.Engine, v))
+		t.LastWrite, t.LastLoaded, t.Swept = max(t.LastWrite, v.TS), max(t.LastLoaded, v.TS), min(t.Swept, v.TS-1)
+	}
+}

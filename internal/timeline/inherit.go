@@ -1,0 +1,22 @@
+package timeline
+
+import (
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Inherit returns the chain of a cluster that was empty, and has been given another's history up to ts. It must be followed by Begin.
+//
+// The parent's timelines come first. The cluster's own shrink to nothing and lose what was settled, so that the positions
+// and the capture logs from when it was empty are refused. A timeline with the given id stands for the time since ts.
+func (c Chain) Inherit(parent Chain, ts timestamp.TS, id uint64) Chain {
+	own := c.Recent().Unsettle()
+	for _, t := range own {
+		t.Began, t.Forgot = uint64(ts), 0
+	}
+	settled := uint64(max(ts, c.Settled()))
+	since := &pb.Timeline{Id: id, Began: uint64(ts), Settled: settled, Heard: settled, Mark: c[len(c)-1].Mark}
+	return slices.Concat(parent.Recent(), own, Chain{since})
+}
