@@ -149,6 +149,39 @@ func TestAStoreThatARestoreHasMissedNeitherJoinsNorStopsTheCopy(t *testing.T) {
 	s.holds("invoice/1", "a")
 }
 
+func TestNoDirectoryOfTheParentUndoesARestore(t *testing.T) {
+	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
+	s.commit("invoice/1", "due")
+	s.Stop()
+	backup := s.copyFiles(s.Nodes()...)
+	s.restart(nil, intact)
+	lost := s.feed("").position(s.commit("invoice/1", "lost"))
+	s.Stop()
+	parent := s.backUp()
+	s.startCopies(backup, s.Nodes())
+	id := s.decide("restore", "--copied").ClusterID
+	own := s.feed("").position(s.commit("invoice/1", "paid"))
+	s.settles()
+
+	s.restart(s.Controls[:1], from(parent))
+	s.Stores[0].Kill()
+	s.must(errors.Join(s.Stores[0].Restore(parent), s.Start()))
+	s.exitsWith(s.Stores[0], "use an empty directory")
+	s.must(os.RemoveAll(s.Stores[0].Dir))
+	s.restart(s.Nodes(), intact)
+	for _, address := range s.ControlAddrs() {
+		s.says(fmt.Sprint(id), "status", "--json", "--control", address)
+	}
+	s.holds("invoice/1", "paid")
+	s.accepts(own, "")
+	s.refuses(lost, "")
+
+	// All of the parent's directories together do undo it.
+	s.restart(s.Nodes(), from(parent))
+	s.accepts(lost, "")
+	s.refuses(own, "")
+}
+
 func TestACaptureNodeOfTheOriginalJoinsTheCopyOnlyOnceItIsRestarted(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	saved, capture := slices.Concat(s.Stores, s.Controls), s.Captures[0]
