@@ -37,7 +37,7 @@ A node that finds itself among such a majority marks its own directory too. Othe
 
 - **The new id is a field of the oracle's record.** A new id in each node's `member.json` would need a protocol of its own to change three files together, and would change etcd's cluster token. One write of the record instead sets the id, the parent and the loss, and begins a timeline.
 - **The chain of timelines is inherited,** so the parent's positions are judged by the existing rules, and so are the stores that still name the parent.
-- **A node takes the new id only as it starts.** A running node of the original would otherwise follow a copy that had taken over a control address.
+- **A store takes the new id only as it starts.** A running store of the original would otherwise follow a copy that had taken over a control address. Capture nodes had the same rule at first, which stranded those that were left running through a restore or its undoing. They now follow any copy of their original once it has most of control's addresses, and their feeds are admitted again there.
 - **`restore --moved` exists** because a lone control node is always a majority, and because a new id and a loss are a high price for changing disks.
 - **The refusal does not use PD's words.** The first test of a writer against a restored copy died without output, since TiKV's Go client exits when an error contains "mismatch cluster id".
 

@@ -37,6 +37,16 @@ func (l Lineage) CopiedFrom(id uint64) bool {
 	return false
 }
 
+// Original returns the id of the earliest cluster that this one was copied from, or 0.
+func (l Lineage) Original() uint64 {
+	for _, a := range l.GetAncestors() {
+		if l.CopiedFrom(a.ClusterId) {
+			return a.ClusterId
+		}
+	}
+	return 0
+}
+
 // Descend returns the lineage of a cluster that has been restored from parent, and has a new id.
 func (l Lineage) Descend(parent *pb.Ancestor, id uint64) Lineage {
 	ancestors := append(slices.Clip(l.GetAncestors()), parent)

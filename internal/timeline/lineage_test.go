@@ -12,6 +12,9 @@ func TestOnlyAnUnbrokenLineOfCopiesSharesDirectories(t *testing.T) {
 	for i, copied := range []bool{true, false, true, true} {
 		l = l.Descend(&pb.Ancestor{ClusterId: uint64(i + 1), Copied: copied}, uint64(i+2))
 	}
+	if l.Original() != 3 {
+		t.Errorf("the line of copies begins with cluster %d", l.Original())
+	}
 	for id := range uint64(7) {
 		if descends, copied := l.DescendsFrom(id), l.CopiedFrom(id); descends != (1 <= id && id <= 4) || copied != (id == 3 || id == 4) {
 			t.Errorf("cluster %d is an ancestor: %t, and was copied: %t", id, descends, copied)

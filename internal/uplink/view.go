@@ -81,6 +81,9 @@ func (l *Link) Watch(ctx context.Context, f func(*View)) {
 func (l *Link) absorb(from *control, n *pb.Notice) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if shown := l.view.ClusterID; shown != 0 && shown != n.ClusterId && l.ClusterID() != n.ClusterId {
+		return // The node has followed a restore since it received this.
+	}
 	old := l.view
 	timelines, news := mergeTimelines(old.Timelines, n.Timelines)
 	if l.cache && timelines.Current() != old.Timelines.Current() {

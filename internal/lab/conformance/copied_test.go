@@ -176,25 +176,27 @@ func TestNoDirectoryOfTheParentUndoesARestore(t *testing.T) {
 	s.accepts(own, "")
 	s.refuses(lost, "")
 
-	// All of the parent's directories together do undo it.
-	s.restart(s.Nodes(), from(parent))
+	// All of the parent's directories together do undo it, and the capture node follows.
+	s.restart(slices.Concat(s.Controls, s.Stores), from(parent))
 	s.accepts(lost, "")
 	s.refuses(own, "")
 }
 
-func TestACaptureNodeOfTheOriginalJoinsTheCopyOnlyOnceItIsRestarted(t *testing.T) {
+func TestARunningCaptureNodeFollowsARestoreButARunningStoreDoesNot(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
-	saved, capture := slices.Concat(s.Stores, s.Controls), s.Captures[0]
+	open, missed := s.feed(""), s.Stores[0]
+	open.past(s.commit("invoice/1", "a")[0].TS)
+	saved := slices.Concat(s.Stores[1:], s.Controls)
 	each(saved, (*cluster.Node).Kill)
 	each(saved, func(n *cluster.Node) { s.must(s.copyFiles(n)(n)) })
 	s.must(s.Start())
 	s.rangefeed(0, "restore", "--copied")
-	s.eventually("the capture node says why it waits", func() bool { return strings.Contains(capture.LogTail(), "restore this node too") })
-	if captures := s.fullStatus().Captures; len(captures) > 0 {
-		t.Fatalf("the copy has taken in %+v", captures)
+	s.eventually("the store says why it stays away", func() bool { return strings.Contains(missed.LogTail(), "restore this node too") })
+	s.restart([]*cluster.Node{missed}, intact)
+	if e := open.await("error"); e.Code != "data_lost" {
+		t.Errorf("a feed of the original ended with %+v", e)
 	}
-	s.restart(s.Captures, intact)
-	feed, changes := s.feed(""), s.commit("invoice/1", "a")
+	feed, changes := s.feed(""), s.commit("invoice/2", "b")
 	s.same(feed.past(changes[0].TS), changes)
 }
 
