@@ -26,6 +26,14 @@ We tested this against a policy of our own on real brokers, and against no hoste
 
 ## Cost
 
-Not measured yet.
+A sink copied a backlog of 300,000 changes of 300 bytes into four partitions of one broker. The broker, the cluster and the sink shared four cores and one disk of a busy VM.
+The two kinds of topic alternated, and each run's records were counted.
+
+| Seconds for the whole run | Warming up | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Kafka's defaults | 1.54 | 0.92 | 0.85 | 0.78 |
+| `flush.messages=1` | 1.37 | 1.19 | 1.04 | 1.17 |
+
+So the catch-up took some 40% longer. `__transaction_state` was not synced in either, and we did not measure a live sink's lag, or replicated topics.
 
 **Tests.** `TestKafkaSinkUnderTheBrokersSettings` runs the printed commands with Kafka's own tool. It replaces two expected failures, which cut synced records off a broker's files, as only a disk that lies can do.

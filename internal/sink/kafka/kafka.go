@@ -49,7 +49,7 @@ type Config struct {
 	// and so how long a dead sink with no successor holds up readers.
 	TransactionTimeout time.Duration
 	Options            []kgo.Opt // TLS, SASL and compression.
-	// AllowLossyTopics lets the sink write to topics that can lose acknowledged records, which spares a lone broker its syncs. It is off, since
+	// AllowLossyTopics lets the sink write to topics that can lose acknowledged records, so that a lone broker need not sync the topics that the user has made. It is off, since
 	// the sink cannot notice every such loss. Turn it on only for topics that you can afford to load again. See journal/kafka-durability.md.
 	AllowLossyTopics bool
 }
