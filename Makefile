@@ -13,7 +13,7 @@ demo: build
 # These packages start clusters, wait on real time, or run thousands of seeds. Every other package is in the quick tier, so a new one is too.
 SLOW := client client/kv cmd/rangefeed docs integration.* \
 	$(addprefix internal/,capture capture/serve control control/oracle control/quorum node store store/tikv) \
-	$(addprefix internal/lab/,bench cluster conformance demo fault hostile oddreaders sim streamtest surge verify)
+	$(addprefix internal/lab/,bench cluster conformance demo fault hostile oddreaders released sim streamtest surge verify)
 IN_PROCESS = $(shell go list ./... | grep -vx $(patsubst %,-e 'github.com/rangefeed/rangefeed/%',$(SLOW)))
 
 # What to run before each merge.
