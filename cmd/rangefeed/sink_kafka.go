@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -17,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 	"golang.org/x/oauth2/clientcredentials"
 
+	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/kafka"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -71,7 +71,7 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 			return nil, err
 		}
 		if trust != nil {
-			cfg.Options = append(cfg.Options, kgo.DialTLSConfig(trust))
+			cfg.Options = append(cfg.Options, kgo.Dialer(trust.Dial))
 		}
 		mechanism, err := login.mechanism(cmd)
 		if err != nil {
@@ -85,13 +85,13 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 }
 
 // kafkaTLSFlags returns a function that gives their settings, or nil for plaintext.
-func kafkaTLSFlags(cmd *cobra.Command) func() (*tls.Config, error) {
+func kafkaTLSFlags(cmd *cobra.Command) func() (*certs.Outside, error) {
 	f := cmd.Flags()
 	on := f.Bool("tls", false, "reach the brokers over TLS")
-	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust; implies --tls")
+	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust, read again for each connection; implies --tls")
 	cert := f.String("tls-cert", "", "PEM `FILE` of a client certificate, read again for each connection; implies --tls")
 	key := f.String("tls-key", "", "PEM `FILE` of its private key")
-	return func() (*tls.Config, error) {
+	return func() (*certs.Outside, error) {
 		if (*cert == "") != (*key == "") {
 			return nil, errors.New("--tls-cert and --tls-key go together")
 		}
@@ -103,17 +103,8 @@ func kafkaTLSFlags(cmd *cobra.Command) func() (*tls.Config, error) {
 				return nil, err
 			}
 		}
-		cfg, err := trusting(*ca)
-		if err != nil || *cert == "" {
-			return cfg, err
-		}
-		// A sink outlives its certificate, so a renewed one must be taken up without a restart.
-		cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			pair, err := tls.LoadX509KeyPair(*cert, *key)
-			return &pair, err
-		}
-		_, err = cfg.GetClientCertificate(nil)
-		return cfg, err
+		files := &certs.Outside{CA: *ca, Cert: *cert, Key: *key}
+		return files, files.Check()
 	}
 }
 
@@ -187,9 +178,9 @@ func (l *kafkaLogin) oauth() (sasl.Mechanism, error) {
 	if err != nil || u.Scheme != "https" && u.Scheme != "http" || l.grant.ClientID == "" {
 		return nil, errors.New("--sasl oauthbearer needs --oauth-token-file, or --oauth-token-url https://... and --oauth-client-id")
 	}
-	trust, err := trusting(l.tokenCA)
-	if err != nil {
+	trust := certs.Outside{CA: l.tokenCA}
+	if err := trust.Check(); err != nil {
 		return nil, err
 	}
-	return kafka.OAuthClient(l.grant, &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: trust}, extensions), nil
+	return kafka.OAuthClient(l.grant, trust.Transport(&http.Transport{Proxy: http.ProxyFromEnvironment}), extensions), nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
 	"github.com/rangefeed/rangefeed/internal/sink/parquet"
@@ -68,10 +69,11 @@ a document back, and never revives a deleted one.`,
 				return nil, err
 			}
 		}
-		if cfg.TLS, err = trusting(*ca); err != nil {
+		trust := certs.Outside{CA: *ca}
+		if err := trust.Check(); err != nil {
 			return nil, err
 		}
-		cfg.Tables = set
+		cfg.Tables, cfg.Secure = set, trust.Transport
 		return opensearch.New(cfg)
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,8 +42,9 @@ const (
 
 // Config says where and how to write.
 type Config struct {
-	URL string      // With the user and password, if any.
-	TLS *tls.Config // Nil trusts the system's authorities.
+	URL string // With the user and password, if any.
+	// Secure gives the transport its TLS settings. Nil trusts the system's authorities.
+	Secure func(*http.Transport) http.RoundTripper
 
 	Tables *tables.Set
 }
@@ -71,7 +71,11 @@ func New(cfg Config) (*Destination, error) {
 	if err := CheckTables(set); err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
+	plain := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxBulksInFlight + 1}
+	var transport http.RoundTripper = plain
+	if cfg.Secure != nil {
+		transport = cfg.Secure(plain)
+	}
 	return &Destination{
 		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: strings.ToLower(rand.Text()[:12]),
 		place: u.Host + strings.TrimSuffix(u.Path, "/"),
