@@ -39,6 +39,7 @@ type contents struct {
 	log *client.Sum
 }
 
+// systems has each kind of destination. An entry here is all that it takes to run TestContract and TestDestination against a new one.
 var systems = map[string]func(testing.TB) system{
 	"postgres":       func(t testing.TB) system { return startPostgres(t) },
 	"opensearch":     func(t testing.TB) system { return startOpenSearch(t) },

@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"math"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -15,16 +18,19 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
-	readTimeout     = time.Minute
-	transferTimeout = 10 * time.Minute
-	// stallTimeout ends an upload of which the connection takes no more. The client's own minute begins only once all has been sent.
+	// requestTimeout is for a request without content.
+	requestTimeout = time.Minute
+	// stallTimeout ends a transfer that makes no progress. One that does may take as long as a slow link needs.
 	stallTimeout = 90 * time.Second
 )
 
-var errStalled = errors.New("an upload to S3 has stalled")
+var errStalled = errors.New("the transfer to or from S3 has stalled")
+
+var errDirectoryBucket = errors.New("a directory bucket (S3 Express) cannot list objects in order from a given name; use a general purpose bucket")
 
 // A bucket keeps objects in S3, or in a service like it that honours If-None-Match and If-Match.
 type bucket struct {
@@ -42,44 +48,69 @@ func newBucket(location, endpoint string) (*bucket, error) {
 	if name == "" {
 		return nil, errors.New("the location names no bucket: write s3://BUCKET/PREFIX")
 	}
+	if p := strings.Trim(u.Path, "/"); p != "" && p != name { // Some services show their endpoint with the bucket.
+		return nil, fmt.Errorf("the S3 endpoint has the path %s, which requests cannot have; give an endpoint at the root of its host, and any bucket and prefix as s3://BUCKET/PREFIX", u.Path)
+	}
+	if s3utils.IsS3ExpressBucket(name) {
+		return nil, errDirectoryBucket
+	}
 	client, err := minio.New(u.Host, &minio.Options{
 		Secure: u.Scheme == "https",
 		Region: os.Getenv("AWS_REGION"),
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
+		Creds:  keysFrom(&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}),
 	})
 	return &bucket{client, name, prefix, stallTimeout}, err
 }
 
-func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
-	if err != nil {
-		return nil, classify(err)
+// unlessStalled runs a transfer, which calls moved for each piece, and ends it if those calls stop.
+func (b *bucket) unlessStalled(ctx context.Context, name string, transfer func(ctx context.Context, moved onProgress) error) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	stalled := time.AfterFunc(b.stallTimeout, func() { giveUp(errStalled) })
+	defer stalled.Stop()
+	err := transfer(ctx, func() { stalled.Reset(b.stallTimeout) })
+	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+		err = errStalled
 	}
-	defer object.Close()
-	data, err := io.ReadAll(io.LimitReader(object, MaxReadBytes))
-	return data, classify(err)
+	return b.classify(name, err)
+}
+
+// download returns the id of the version that it has read, if the bucket keeps versions.
+func (b *bucket) download(ctx context.Context, name string, to io.Writer, maxBytes int64) (version string, err error) {
+	err = b.unlessStalled(ctx, name, func(ctx context.Context, moved onProgress) error {
+		content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		version = info.VersionID
+		_, err = io.Copy(io.MultiWriter(to, moved), io.LimitReader(content, maxBytes))
+		return err
+	})
+	return version, err
+}
+
+func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
+	var data bytes.Buffer
+	_, err := b.download(ctx, name, &data, MaxReadBytes)
+	return data.Bytes(), err
 }
 
 // Open downloads the object, since a Parquet reader seeks about in small steps.
 func (b *bucket) Open(ctx context.Context, name string) (*os.File, error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
-	if err != nil {
-		return nil, classify(err)
+	local, _, err := b.openVersion(ctx, name)
+	return local, err
+}
+
+func (b *bucket) openVersion(ctx context.Context, name string) (local *os.File, version string, err error) {
+	if local, err = b.Spool("download"); err != nil {
+		return nil, "", err
 	}
-	defer object.Close()
-	local, err := b.Spool("download")
-	if err != nil {
-		return nil, err
-	}
-	if _, err := io.Copy(local, object); err != nil {
+	if version, err = b.download(ctx, name, local, math.MaxInt64); err != nil {
 		_ = local.Close()
-		return nil, classify(err)
+		return nil, "", err
 	}
-	return local, nil
+	return local, version, nil
 }
 
 func (b *bucket) List(ctx context.Context, name, after string) (names []string, err error) {
@@ -93,19 +124,22 @@ func (b *bucket) Sizes(ctx context.Context, name string) (map[string]int64, erro
 }
 
 func (b *bucket) visit(ctx context.Context, name, after string, found func(name string, size int64)) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
 	options := minio.ListObjectsOptions{Prefix: path.Join(b.prefix, name) + "/"}
 	if after != "" {
 		options.StartAfter = options.Prefix + after
 	}
-	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-		if object.Err != nil {
-			return classify(object.Err)
+	return b.unlessStalled(ctx, name, func(ctx context.Context, moved onProgress) error {
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if after != "" && minio.ToErrorResponse(object.Err).Code == minio.NotImplemented {
+				return RefusedError{fmt.Errorf("%w; %w", object.Err, errDirectoryBucket)}
+			} else if object.Err != nil {
+				return object.Err
+			}
+			moved()
+			found(path.Base(object.Key), object.Size)
 		}
-		found(path.Base(object.Key), object.Size)
-	}
-	return ctx.Err()
+		return ctx.Err()
+	})
 }
 
 // Spool unlinks the file at once, so that a crash leaves nothing to sweep.
@@ -138,30 +172,25 @@ func (b *bucket) putFile(ctx context.Context, name string, spooled *os.File, tag
 
 // put replaces only the object with this tag, or with no tag only creates one.
 func (b *bucket) put(ctx context.Context, name string, content io.ReaderAt, size int64, tag string) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	stalled := time.AfterFunc(b.stallTimeout, func() { giveUp(errStalled) })
-	defer stalled.Stop()
-	// In one part: files are small enough, and a crash leaves no upload to abort.
-	options := minio.PutObjectOptions{DisableMultipart: true, Progress: onProgress(func() { stalled.Reset(b.stallTimeout) })}
-	if tag == "" {
-		options.SetMatchETagExcept("*")
-	} else {
-		options.SetMatchETag(tag)
-	}
-	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.NewSectionReader(content, 0, size), size, options)
-	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
-		return errStalled
-	}
-	return classify(err)
+	return b.unlessStalled(ctx, name, func(ctx context.Context, moved onProgress) error {
+		// In one part: files are small enough, and a crash leaves no upload to abort. Object Lock demands the checksum.
+		options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: moved}
+		if tag == "" {
+			options.SetMatchETagExcept("*")
+		} else {
+			options.SetMatchETag(tag)
+		}
+		_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.NewSectionReader(content, 0, size), size, options)
+		return err
+	})
 }
 
-// onProgress is called for each piece of an upload, which the client reports as a read.
+// onProgress is called for each piece of a transfer. The client reports a piece of an upload as a read.
 type onProgress func()
 
-func (f onProgress) Read(piece []byte) (int, error) {
+func (f onProgress) Read(piece []byte) (int, error) { return f.Write(piece) }
+
+func (f onProgress) Write(piece []byte) (int, error) {
 	f()
 	return len(piece), nil
 }
@@ -178,7 +207,7 @@ func (b *bucket) Move(ctx context.Context, from, to, manifest string) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	staged, err := b.Open(ctx, from)
+	staged, version, err := b.openVersion(ctx, from)
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = b.tag(ctx, to)
 		return err
@@ -189,30 +218,48 @@ func (b *bucket) Move(ctx context.Context, from, to, manifest string) error {
 	if err := b.putFile(ctx, to, staged, tag); err != nil {
 		return err
 	}
+	// A bucket with versions would keep the staged file, and so twice the data. Object Lock or a policy may forbid deleting a version.
+	if version != "" && b.removeVersion(ctx, from, version) == nil {
+		return nil
+	}
 	return b.Remove(ctx, from)
 }
 
 func (b *bucket) tag(ctx context.Context, name string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
-	return info.ETag, classify(err)
+	return info.ETag, b.classify(name, err)
 }
 
 func (b *bucket) Remove(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	return classify(b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
+	return b.removeVersion(ctx, name, "")
 }
 
-func classify(err error) error {
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
-		return fs.ErrNotExist
-	case minio.PreconditionFailed:
-		return fs.ErrExist
-	case minio.NoSuchBucket, minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch:
-		return RefusedError{err}
+func (b *bucket) removeVersion(ctx context.Context, name, version string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return b.classify(name, b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{VersionID: version}))
+}
+
+// classify turns the service's answer about an object into one of this package's errors, and names the object.
+func (b *bucket) classify(name string, err error) error {
+	if err == nil {
+		return nil
 	}
-	return err
+	switch answer := minio.ToErrorResponse(err); answer.Code {
+	case minio.NoSuchKey:
+		err = fs.ErrNotExist
+	case minio.PreconditionFailed:
+		err = fs.ErrExist
+	case minio.NoSuchBucket, minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch, minio.NotImplemented:
+		err = RefusedError{err}
+	case minio.InvalidObjectState:
+		err = RefusedError{fmt.Errorf("%w: %w", ErrArchived, err)}
+	default:
+		if answer.Code == minio.EntityTooLarge || answer.StatusCode == http.StatusRequestEntityTooLarge {
+			err = fmt.Errorf("%w: %w", ErrTooLarge, err)
+		}
+	}
+	return fmt.Errorf("s3://%s: %w", path.Join(b.name, b.prefix, name), err)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"regexp"
 	"sync/atomic"
@@ -43,14 +42,9 @@ func TestTheImageHasADirectoryToSpoolIn(t *testing.T) {
 }
 
 func TestMoveThatLandsLateInS3ReplacesNothing(t *testing.T) {
-	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_REGION": "us-east-1"} {
-		t.Setenv(name, value)
-	}
 	service := &slowService{Backend: s3mem.New()}
-	server := httptest.NewServer(gofakes3.New(service).Server())
-	defer server.Close()
-	b, err := newBucket("lake/kv", server.URL)
-	must(t, err, service.CreateBucket("lake"))
+	b := bucketOn(t, gofakes3.New(service).Server())
+	must(t, service.CreateBucket("lake"))
 	stage := func(name string) {
 		spooled, err := b.Spool("test")
 		must(t, err)
@@ -82,15 +76,9 @@ func TestMoveThatLandsLateInS3ReplacesNothing(t *testing.T) {
 
 // The service never reads the upload, which is how a connection looks that a firewall has forgotten.
 func TestUploadToS3IsGivenUpOnceItHasStalled(t *testing.T) {
-	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_REGION": "us-east-1"} {
-		t.Setenv(name, value)
-	}
 	ended := make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-ended }))
-	defer server.Close()
+	b := bucketOn(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-ended }))
 	defer close(ended)
-	b, err := newBucket("lake/kv", server.URL)
-	must(t, err)
 	b.stallTimeout = 200 * time.Millisecond
 	spooled, err := b.Spool("test")
 	must(t, err)

@@ -61,3 +61,10 @@ func Directory(path string) Store { return directory(path) }
 type RefusedError struct{ error }
 
 func (e RefusedError) Unwrap() error { return e.error }
+
+var (
+	// ErrArchived is in the RefusedError for an object that is there, but that a lifecycle rule has made unreadable.
+	ErrArchived = errors.New("the object has been archived, and must be restored before it can be read")
+	// ErrTooLarge is in the error for an upload that exceeds a limit of the service, or of a proxy before it.
+	ErrTooLarge = errors.New("the upload is too large")
+)

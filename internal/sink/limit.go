@@ -2,7 +2,6 @@ package sink
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -61,9 +60,8 @@ func (e *LimitError) Unwrap() error { return e.Err }
 // A record that is too large by itself goes to s.Refuse. One that is too slow by itself ends the connection
 // with an error that names its key, and the sink tries again. Send is safe for concurrent use.
 func Send[T any](s Session, records []T, changeOf func(T) client.Change, send func([]T) error) error {
-	requests := cmp.Or(s.requests, newSizeLimit(slog.Default(), "requests", 0))
 	for len(records) > 0 {
-		count, size, allowed := 1, sizeOf(changeOf(records[0])), requests.allowed()
+		count, size, allowed := 1, sizeOf(changeOf(records[0])), s.RequestBytes()
 		for ; count < len(records); count++ {
 			next := size + sizeOf(changeOf(records[count]))
 			if allowed != 0 && next > allowed {
@@ -71,19 +69,14 @@ func Send[T any](s Session, records []T, changeOf func(T) client.Change, send fu
 			}
 			size = next
 		}
-		began := time.Now()
-		err := send(records[:count])
-		switch over, _ := errors.AsType[*LimitError](err); {
-		case err == nil:
-			requests.succeeded(size, time.Since(began))
-		case over == nil || isFatal(err):
+		switch over, err := s.requestLimit().try(size, count > 1, func() error { return send(records[:count]) }); {
+		case err != nil:
 			return err
+		case over == nil:
 		case count > 1:
-			requests.failed(size, time.Since(began), over)
 			continue
-		case over.Slow: // The LimitError is not passed on, since a smaller commit would not help.
-			c := changeOf(records[0])
-			return fmt.Errorf("key %q at %s cannot be written even by itself: %s", c.Key, c.TS, over.Error())
+		case over.Slow:
+			return neverFits(changeOf(records[0]), over)
 		default:
 			if err := s.Refuse(changeOf(records[0]), over); err != nil {
 				return err
@@ -92,6 +85,37 @@ func Send[T any](s Session, records []T, changeOf func(T) client.Change, send fu
 		records = records[count:]
 	}
 	return nil
+}
+
+// RequestBytes returns the most that a request should have, or zero if the destination has shown no limit.
+func (s Session) RequestBytes() int { return s.requestLimit().allowed() }
+
+// Upload is Send for a request that is filled over many Writes, as a file is, and so cannot be split afterwards. The Writer
+// fills it up to RequestBytes, with count records that begin with first. If it breaks a limit, the next connection makes smaller ones.
+func (s Session) Upload(bytes, count int, first client.Change, send func() error) error {
+	switch over, err := s.requestLimit().try(bytes, count > 1, send); {
+	case over == nil:
+		return err
+	case count != 1:
+		return fmt.Errorf("upload a file of %d records: %s", count, over.Error())
+	case over.Slow:
+		return neverFits(first, over)
+	default:
+		return Fatal(neverFits(first, over))
+	}
+}
+
+// neverFits does not wrap the LimitError, since a smaller commit would not help.
+func neverFits(c client.Change, over *LimitError) error {
+	return fmt.Errorf("key %q at %s cannot be written even by itself: %s", c.Key, c.TS, over.Error())
+}
+
+// requestLimit also serves a Session that a test has made.
+func (s Session) requestLimit() *sizeLimit {
+	if s.requests == nil {
+		return newSizeLimit(slog.Default(), "requests", 0)
+	}
+	return s.requests
 }
 
 // sizeOf measures a change for a sizeLimit. It need only be roughly in proportion to what the destination counts.
@@ -127,6 +151,22 @@ func (l *sizeLimit) allowed() int {
 	return l.bytes
 }
 
+// try makes one attempt, and returns either the limit that it has broken, or any other error.
+func (l *sizeLimit) try(size int, divisible bool, attempt func() error) (*LimitError, error) {
+	began := time.Now()
+	err := attempt()
+	over, broke := errors.AsType[*LimitError](err)
+	switch {
+	case err == nil:
+		l.succeeded(size, time.Since(began))
+	case !broke || isFatal(err):
+		return nil, err
+	case divisible:
+		l.failed(size, time.Since(began), over)
+	}
+	return over, nil
+}
+
 // failed halves the size of an attempt that broke a limit.
 func (l *sizeLimit) failed(size int, took time.Duration, over *LimitError) {
 	l.mu.Lock()
@@ -157,64 +197,4 @@ func (l *sizeLimit) succeeded(size int, took time.Duration) {
 	default:
 		l.bytes = max(int(factor*float64(size)), l.bytes)
 	}
-}
-
-// An openCommit measures what has been written since the last commit, and tells its limit how that has fared.
-type openCommit struct {
-	limit *sizeLimit
-
-	bytes   int
-	took    time.Duration // In the destination. Waiting for the feed does not count.
-	filling client.Change // The change that made it full.
-}
-
-// isFull reports whether the commit should be made at the next checkpoint. No transaction is ever split for it.
-func (c *openCommit) isFull() bool {
-	allowed := c.limit.allowed()
-	return allowed != 0 && c.bytes >= allowed
-}
-
-func (c *openCommit) write(ctx context.Context, w Writer, changes []client.Change) error {
-	if len(changes) == 0 {
-		return nil
-	}
-	allowed := c.limit.allowed()
-	for i := range changes {
-		before := c.bytes
-		if c.bytes += sizeOf(changes[i]); before < allowed && c.bytes >= allowed {
-			c.filling = changes[i]
-		}
-	}
-	began := time.Now()
-	return c.note(began, w.Write(ctx, changes))
-}
-
-func (c *openCommit) commit(ctx context.Context, w Writer, p Progress, commit commitFunc) (Progress, error) {
-	began := time.Now()
-	p, err := commit(ctx, w, p)
-	if err = c.note(began, err); err == nil {
-		c.limit.succeeded(c.bytes, c.took)
-		*c = openCommit{limit: c.limit}
-	}
-	return p, err
-}
-
-// note takes the result of a call to the destination. If that broke a limit, the next connection makes smaller commits.
-func (c *openCommit) note(began time.Time, err error) error {
-	c.took += time.Since(began)
-	over, ok := errors.AsType[*LimitError](err)
-	if !ok || isFatal(err) || c.bytes == 0 {
-		return err
-	}
-	allowed := c.limit.allowed()
-	c.limit.failed(c.bytes, c.took, over)
-	if c.limit.allowed() != allowed {
-		return err
-	}
-	// It has twice what was allowed, so the feed had no checkpoint at which to stop sooner.
-	err = fmt.Errorf("the transaction of key %q at %s must be committed whole, and %w", c.filling.Key, c.filling.TS, err)
-	if over.Slow {
-		return err
-	}
-	return Fatal(err)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -31,7 +32,7 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, early earlyChan
 	}
 	defer feed.Close()
 	cut := &cutter{next: p, stored: p.Checkpoint, keyOrder: r.needs.KeyOrder, interval: r.cfg.Interval, last: time.Now()}
-	open := &openCommit{limit: r.commits}
+	open := &openCommit{limit: r.commits, needs: &r.needs}
 	var changes []client.Change
 	reported, looked := time.Now(), time.Now()
 	for {
@@ -158,4 +159,76 @@ func (c *cutter) due(now time.Time) time.Time {
 func (c *cutter) committed(now time.Time) {
 	c.atCut, c.changes, c.last = false, 0, now
 	c.stored = c.next.Checkpoint
+}
+
+// An openCommit measures what has been written since the last commit, and tells its limit how that has fared.
+type openCommit struct {
+	limit *sizeLimit
+	needs *Needs
+
+	opened  time.Time
+	bytes   int
+	took    time.Duration // In the destination. Waiting for the feed does not count.
+	filling client.Change // The change that made it full.
+}
+
+// isFull reports whether the commit should be made at the next checkpoint. No transaction is ever split for it.
+func (c *openCommit) isFull() bool {
+	allowed := c.limit.allowed()
+	return allowed != 0 && c.bytes >= allowed
+}
+
+func (c *openCommit) write(ctx context.Context, w Writer, changes []client.Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	if c.bytes == 0 {
+		c.opened = time.Now()
+	}
+	allowed := c.limit.allowed()
+	for i := range changes {
+		before := c.bytes
+		if c.bytes += sizeOf(changes[i]); before < allowed && c.bytes >= allowed {
+			c.filling = changes[i]
+		}
+	}
+	began := time.Now()
+	return c.note(began, w.Write(ctx, changes))
+}
+
+func (c *openCommit) commit(ctx context.Context, w Writer, p Progress, commit commitFunc) (Progress, error) {
+	began := time.Now()
+	p, err := commit(ctx, w, p)
+	if err = c.note(began, err); err == nil {
+		c.limit.succeeded(c.bytes, c.took)
+		*c = openCommit{limit: c.limit, needs: c.needs}
+	}
+	return p, err
+}
+
+// note takes the result of a call to the destination. If that broke a limit, the next connection makes smaller commits.
+func (c *openCommit) note(began time.Time, err error) error {
+	c.took += time.Since(began)
+	if err == nil || isFatal(err) || c.bytes == 0 {
+		return err
+	}
+	// A smaller commit would not help if most of the time went by in waiting for the feed.
+	if timeout := c.needs.CommitTimeout; timeout != 0 && time.Since(c.opened) >= timeout && c.took >= timeout/2 {
+		err = TooSlow(c.needs.CommitTimeoutSetting, err)
+	}
+	over, ok := errors.AsType[*LimitError](err)
+	if !ok {
+		return err
+	}
+	allowed := c.limit.allowed()
+	c.limit.failed(c.bytes, c.took, over)
+	if c.limit.allowed() != allowed {
+		return err
+	}
+	// It has twice what was allowed, so the feed had no checkpoint at which to stop sooner.
+	err = fmt.Errorf("the transaction of key %q at %s must be committed whole, and %w", c.filling.Key, c.filling.TS, err)
+	if over.Slow {
+		return err
+	}
+	return Fatal(err)
 }

@@ -103,13 +103,13 @@ func (w *writer) rewrite(ctx context.Context, table int, old File) error {
 
 // currentFiles returns the files that a partition's manifests list, up to the
 // one numbered last, in their order and with each rewritten one in its original's place.
-// If it is lenient it passes over manifests that are missing or damaged, and all says whether there were none.
+// If it is lenient it passes over manifests that are missing, archived or damaged, and all says whether there were none.
 func currentFiles(ctx context.Context, from objects.Store, slot string, last uint64, lenient bool) (files []File, all bool, _ error) {
 	all = true
 	place := map[string]int{}
 	for number := uint64(1); number <= last; number++ {
 		data, err := from.Read(ctx, manifestPath(slot, number))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if passes := errors.Is(err, fs.ErrNotExist) || lenient && errors.Is(err, objects.ErrArchived); err != nil && !passes {
 			return nil, false, err
 		}
 		m, err := parseManifest(data, manifestPath(slot, number))

@@ -20,6 +20,8 @@ type inventory struct {
 	begun     bool
 	next      uint64           // The number of the manifest to check, or zero.
 	rewritten map[string]int64 // The sizes that later manifests give, by path.
+	// skipped says that a later manifest is archived. It may have given any file another size.
+	skipped bool
 }
 
 // A listing is the sizes of the files in a directory.
@@ -73,9 +75,13 @@ func (d *Destination) checkManifest(ctx context.Context, manifest string, seen l
 			"put it back and restart the sink, or load a new location"}
 	}
 	data, err := d.objects.Read(ctx, manifest)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return missing(manifest)
-	} else if err != nil {
+	case errors.Is(err, objects.ErrArchived):
+		d.inventory.skipped = true
+		return nil
+	case err != nil:
 		return err
 	}
 	m, err := parseManifest(data, manifest)
@@ -95,7 +101,7 @@ func (d *Destination) checkManifest(ctx context.Context, manifest string, seen l
 			return err
 		case !found:
 			return missing(f.Path)
-		case size != cmp.Or(latest[f.Path], f.Bytes):
+		case size != cmp.Or(latest[f.Path], f.Bytes) && !d.inventory.skipped:
 			return &sink.SkippedError{Reason: fmt.Sprintf("%s has %d bytes and was published with %d, so a reader may lack rows or columns; "+
 				"put it back and restart the sink, with --resend %s if the copy is from before the file was last written anew, or load a new location",
 				f.Path, size, cmp.Or(latest[f.Path], f.Bytes), f.Table)}

@@ -225,8 +225,8 @@ func (d *Destination) readLast(ctx context.Context, slot string) (uint64, Manife
 
 // lastManifest finds the highest number that read has, or zero. As there are
 // no gaps, it doubles and then halves: about 40 reads for a year of minutes,
-// where a listing would take 500 pages.
-func lastManifest(read func(number uint64) ([]byte, error)) (number uint64, data []byte, err error) {
+// where a listing would take 500 pages. An archived manifest counts, and is an error only if it is the last.
+func lastManifest(read func(number uint64) ([]byte, error)) (number uint64, data []byte, archived error) {
 	var absent uint64 // The lowest number found missing; zero until one is.
 	for absent != number+1 {
 		probe := 2*number + 1
@@ -236,11 +236,11 @@ func lastManifest(read func(number uint64) ([]byte, error)) (number uint64, data
 		switch found, err := read(probe); {
 		case errors.Is(err, fs.ErrNotExist):
 			absent = probe
-		case err != nil:
+		case err != nil && !errors.Is(err, objects.ErrArchived):
 			return 0, nil, err
 		default:
-			number, data = probe, found
+			number, data, archived = probe, found, err
 		}
 	}
-	return number, data, nil
+	return number, data, archived
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -49,7 +50,9 @@ type openFile struct {
 	spooled   *os.File
 	hour      time.Time // Zero for the snapshot.
 	sum       client.Sum
-	bytes     int
+	bytes     int // By rowBytes.
+	maxBytes  int
+	firstKey  []byte
 	encoder   *encoder
 	rewritten bool
 }
@@ -57,7 +60,7 @@ type openFile struct {
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	for _, c := range changes {
 		table := w.tables.Lookup(c.Key).Position
-		if f := w.open[table]; f == nil || c.TS != f.LastTS || f.bytes >= maxFileBytes {
+		if f := w.open[table]; f == nil || c.TS != f.LastTS || !f.hasRoomFor(c) {
 			if err := w.turnTo(ctx, table, c); err != nil {
 				return err
 			}
@@ -69,9 +72,13 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	return nil
 }
 
+func (f *openFile) hasRoomFor(c client.Change) bool {
+	return f.bytes == 0 || f.bytes+rowBytes(c) <= f.maxBytes
+}
+
 func (f *openFile) add(c client.Change, excused bool) error {
 	if f.sum.Count == 0 {
-		f.FirstTS = c.TS
+		f.FirstTS, f.firstKey = c.TS, slices.Clone(c.Key)
 	}
 	f.sum, f.LastTS, f.bytes = f.sum.Plus(c.Sum()), c.TS, f.bytes+rowBytes(c)
 	return f.encoder.add(c, excused)
@@ -83,7 +90,7 @@ func (w *writer) turnTo(ctx context.Context, table int, c client.Change) error {
 	if !c.Row {
 		hour = c.TS.Time().Truncate(time.Hour)
 	}
-	if f := w.open[table]; f != nil && f.hour.Equal(hour) && f.bytes < maxFileBytes {
+	if f := w.open[table]; f != nil && f.hour.Equal(hour) && f.hasRoomFor(c) {
 		return nil
 	}
 	if err := w.finishFile(ctx, table); err != nil {
@@ -99,6 +106,7 @@ func (w *writer) beginFile(table int, hour time.Time) error {
 	}
 	l := w.layouts[table]
 	f := &openFile{File: File{Table: l.table.Name, Columns: l.fingerprint}, spooled: spooled, hour: hour}
+	f.maxBytes = min(cmp.Or(w.session.RequestBytes(), maxFileBytes), maxFileBytes)
 	directory := snapshotDirectory
 	if !hour.IsZero() {
 		directory, f.Hour = hour.Format(hourDirectory), hour.Format(time.RFC3339)
@@ -135,7 +143,13 @@ func (w *writer) finishFile(ctx context.Context, table int) error {
 	default:
 		w.files, w.sum = append(w.files, f.File), w.sum.Plus(f.sum)
 	}
-	return w.objects.Create(ctx, f.Staged, f.spooled)
+	return w.session.Upload(f.bytes, int(f.Count), client.Change{Key: f.firstKey, TS: f.FirstTS}, func() error {
+		err := w.objects.Create(ctx, f.Staged, f.spooled)
+		if errors.Is(err, objects.ErrTooLarge) && !f.rewritten { // A rewritten file must keep all its rows.
+			return sink.TooLarge("the upload limit of the S3 service or its proxy", err)
+		}
+		return err
+	})
 }
 
 func (w *writer) Flush(ctx context.Context) error {
