@@ -31,6 +31,20 @@ func (p *Postgres) StartStandby(t testing.TB, settings ...string) *Postgres {
 	return startPostgres(t, []string{"pg_basebackup", "--dbname", p.URL, "--write-recovery-conf", "--checkpoint=fast", "--no-sync"}, settings...)
 }
 
+// RestartWithTLS gives the server the certificate and key in a directory that `rangefeed cert` has made.
+func (p *Postgres) RestartWithTLS(t testing.TB, certs string) {
+	p.Crash()
+	data := filepath.Join(p.dir, "data")
+	for _, kind := range []string{".crt", ".key"} {
+		pem, err := os.ReadFile(filepath.Join(certs, "tls"+kind))
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(data, "server"+kind), pem, 0o600))
+		unprivileged(t, filepath.Join(data, "server"+kind))
+	}
+	must(t, os.WriteFile(filepath.Join(data, "postgresql.auto.conf"), []byte("ssl = on\n"), 0o600))
+	p.Start()
+}
+
 // startPostgres is given the command that makes the server's directory.
 func startPostgres(t testing.TB, create []string, settings ...string) *Postgres {
 	addr, port := address(t)

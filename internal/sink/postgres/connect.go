@@ -97,12 +97,27 @@ func withCause(conn *pgx.Conn, err error) error {
 
 func (w *writer) classify(err error) error { return classify(withCause(w.conn, err)) }
 
+// parseURL reads the files that a URL names, such as sslrootcert. Each connection calls it, and so takes up renewed ones.
+func parseURL(url string) (*pgx.ConnConfig, error) {
+	cfg, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTimeout)
+	cfg.RuntimeParams["application_name"], cfg.RuntimeParams["client_encoding"] = "rangefeed sink", "UTF8"
+	return cfg, nil
+}
+
 // connect opens a connection that fails once it is silent and a new one would do better.
 func (d *Destination) connect(ctx context.Context) (*pgx.Conn, error) {
 	var last atomic.Pointer[watchedConn]
-	cfg := d.conn.Copy()
+	cfg, err := parseURL(d.cfg.URL)
+	if err != nil {
+		return nil, err
+	}
+	dial := cfg.DialFunc
 	cfg.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
-		c, err := d.conn.DialFunc(ctx, network, address)
+		c, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -115,7 +130,8 @@ func (d *Destination) connect(ctx context.Context) (*pgx.Conn, error) {
 	cfg.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error {
 		ctx, cancel := context.WithTimeout(ctx, cfg.ConnectTimeout)
 		defer cancel()
-		if err := d.conn.AfterConnect(ctx, c); err != nil {
+		// A pooler would refuse these among the parameters. The names of types are compared with those that format_type gives.
+		if err := c.Exec(ctx, `SET `+writingSetting+` = on; SET quote_all_identifiers = off`).Close(); err != nil {
 			return err
 		}
 		results, err := c.Exec(ctx, `SELECT pg_backend_pid(), extract(epoch FROM pg_postmaster_start_time())`).ReadAll()
@@ -138,7 +154,7 @@ func (w *writer) Place() string { return w.place }
 // findPlace takes the URL's hosts, since a copy of the files has the server's identifier, and that too, since a staging
 // machine may have the same URL. A standby that the URL leads to is then the same place as its primary.
 func (w *writer) findPlace(ctx context.Context) error {
-	cfg := w.d.conn
+	cfg := w.conn.Config()
 	hosts := []string{fmt.Sprint(cfg.Host, ":", cfg.Port)}
 	for _, other := range cfg.Fallbacks {
 		hosts = append(hosts, fmt.Sprint(other.Host, ":", other.Port))
@@ -217,7 +233,10 @@ func (d *Destination) probe(ctx context.Context, s session, asked bool) (gone, w
 
 // aboutSession runs a query on a connection of its own. If that fails, it leaves results alone.
 func (d *Destination) aboutSession(ctx context.Context, s session, query string, results ...any) {
-	cfg := d.conn.Copy()
+	cfg, err := parseURL(d.cfg.URL)
+	if err != nil {
+		return
+	}
 	cfg.AfterConnect, cfg.RuntimeParams["application_name"] = nil, "rangefeed probe"
 	conn, err := pgx.ConnectConfig(ctx, cfg)
 	if err != nil {

@@ -235,6 +235,9 @@ func (w *writer) checkPartitionUnused(ctx context.Context) error {
 // be asked which rows break one. COMMIT would only fail, and take them along.
 func (w *writer) checkDeferred(ctx context.Context, letters []sink.DeadLetter) error {
 	_, err := w.conn.Exec(ctx, `SAVEPOINT deferred; SET CONSTRAINTS ALL IMMEDIATE`)
+	if timedOut(err) { // They run for all rows of the transaction at once.
+		return sink.TooSlow(timeoutSetting, err)
+	}
 	violation, ok := asRefusal(err)
 	if !ok {
 		return err

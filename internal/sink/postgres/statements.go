@@ -110,6 +110,9 @@ func (e *encoder) newCells(t *table) [][]byte {
 	return cells
 }
 
+// firstDayOfYear1 is 0001-01-01, in days since 1970.
+const firstDayOfYear1 = -719162
+
 // setTyped fills the cells of the typed columns from e.row.
 func (e *encoder) setTyped(t *table, cells [][]byte) {
 	for i, c := range t.typed {
@@ -121,6 +124,11 @@ func (e *encoder) setTyped(t *table, cells [][]byte) {
 			cells[c.cell] = e.integer(v.Int)
 		case kind == tables.TimestampKind:
 			cells[c.cell] = e.integer(v.Int - postgresEpoch)
+		case kind == tables.DateKind && v.Int < firstDayOfYear1:
+			// ISO 8601's year 0, which is the earliest that a column takes, is 1 BC to PostgreSQL.
+			text := c.typed.Type.AppendText(e.room(), v)
+			copy(text, "0001")
+			cells[c.cell] = e.keep(append(text, " BC"...))
 		default:
 			cells[c.cell] = e.keep(c.typed.Type.AppendText(e.room(), v))
 		}
