@@ -85,7 +85,10 @@ func (d *Destination) Needs() sink.Needs {
 		settings += fmt.Sprintf(" schemas=%t", d.cfg.Schemas)
 	}
 	schema := sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Topic })
-	return sink.Needs{Tables: d.tables, Schema: schema, Before: d.cfg.Debezium, Appends: true, Settings: settings}
+	return sink.Needs{
+		Tables: d.tables, Schema: schema, Before: d.cfg.Debezium, Appends: true, Settings: settings,
+		CommitTimeout: d.cfg.TransactionTimeout, CommitTimeoutSetting: "--transaction-timeout",
+	}
 }
 
 func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
