@@ -60,7 +60,8 @@ func (c *Cluster) Restore(ctx context.Context, from *archive.Archive, o RestoreO
 	} else {
 		lacking = r.pieces()
 	}
-	if err == nil {
+	lacking = slices.DeleteFunc(lacking, func(p piece) bool { return r.plan.Spans[p.item].File == nil })
+	if err == nil && uint64(len(lacking)) == r.plan.Manifest.Files { // Otherwise an earlier run has made the ranges, and they hold data.
 		err = r.scatter(ctx)
 	}
 	if err == nil {
@@ -165,7 +166,6 @@ func (r *restore) scatter(ctx context.Context) error {
 }
 
 func (r *restore) loadRows(ctx context.Context, lacking []piece) error {
-	lacking = slices.DeleteFunc(lacking, func(p piece) bool { return r.plan.Spans[p.item].File == nil })
 	var total uint64
 	for _, p := range lacking {
 		total += r.plan.Spans[p.item].Sum.GetRawBytes()
