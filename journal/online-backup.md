@@ -67,4 +67,4 @@ The new cluster may be older than the backup. Its capture nodes have then logged
 ## Not done
 
 There is no import and no standby, and `verify` has no restore. Billing does not yet wait for the log before it closes a period.
-The log and a backup are tied by the cluster's id only, which a set-back to snapshots of disks keeps.
+A set-back to snapshots of disks keeps the cluster's id. A backup from the lost history is recognised only if the log has a position from a later timeline at or below that backup's timestamp.

@@ -186,6 +186,7 @@ func TestALogThatCannotBeFollowedIsNoReasonToRestoreLess(t *testing.T) {
 	t.Parallel()
 	for want, write := range map[string]func(*rig){
 		"begins only at 11":            func(r *rig) { r.log("log", 0, 1, 11, 12) },
+		"does not continue the backup": func(r *rig) { r.timeline = 2; r.log("log", 0, 1, 5, 8, 12) },
 		"has nothing of partition 0/2": func(r *rig) { r.log("log", 1, 2, 9, 12) },
 	} {
 		r := newRig(t, 7)

@@ -134,6 +134,8 @@ func (a *Archive) Check(ctx context.Context, meter Meter) (files int, problems [
 	}
 	if latest, found := contents.base(timestamp.Max); !found {
 		c.problems = append(c.problems, a.noBackup())
+	} else if parted := contents.checkOneHistory(latest); parted != nil {
+		c.problems = append(c.problems, parted)
 	} else if obstacle := contents.obstacle(contents.Reach(latest.TS)); obstacle != nil && !slices.Contains(c.problems, obstacle) {
 		c.problems = append(c.problems, fmt.Errorf("the latest backup cannot be brought up to date: %w", obstacle))
 	}

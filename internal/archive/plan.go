@@ -140,6 +140,9 @@ func (a *Archive) Plan(ctx context.Context, backup, until timestamp.TS) (*Plan, 
 			return nil, fmt.Errorf("cannot restore to %s: the backup before that and its log reach only %s", Moment(until), Moment(p.At))
 		}
 	}
+	if err := c.checkOneHistory(base); err != nil && p.At > base.TS {
+		return nil, err
+	}
 	p.Parent = proto.CloneOf(p.Manifest.Origin)
 	p.Parent.Timelines = c.timelinesUpTo(p.Parent, p.At)
 	if p.Spans, err = a.Spans(ctx, p.Manifest); err != nil {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -9,6 +10,23 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+// checkOneHistory returns an error if a log had left a backup's timeline before the backup's timestamp. The cluster was then
+// set back to disks from before the backup, and the log goes on without some commits that the backup has.
+func (c Contents) checkOneHistory(b Backup) error {
+	own := timeline.Chain(b.Manifest.GetOrigin().GetTimelines()).Current()
+	for _, l := range c.Logs {
+		for _, segments := range l.segments {
+			for _, s := range segments {
+				if p, err := timeline.Parse(s.History); err == nil && own != 0 && p.Timeline > own && p.TS <= b.TS {
+					return fmt.Errorf("log %q does not continue the backup at %s, since the cluster was set back to before that: "+
+						"take a new backup, or restore from an older --backup, or give --at %s for this one alone", l.Name, Moment(b.TS), b.TS)
+				}
+			}
+		}
+	}
+	return nil
+}
 
 // timelinesUpTo returns the chain against which a restored cluster judges its parent's positions: the
 // backup's, and then the timelines that the log has passed through. A timeline counts as settled only as far as
@@ -27,7 +45,7 @@ func (c Contents) timelinesUpTo(origin *pb.ArchiveOrigin, at timestamp.TS) timel
 	for _, l := range c.Logs {
 		for _, segments := range l.segments {
 			for _, s := range segments {
-				if p, err := timeline.Parse(s.History); err == nil && p.Timeline > chain.Current() && s.From < uint64(at) {
+				if p, err := timeline.Parse(s.History); err == nil && p.Timeline > chain.Current() && max(s.From, origin.Ts) < uint64(at) {
 					e := cmp.Or(entries[p.Timeline], entry{s.From, s.Until})
 					entries[p.Timeline] = entry{min(e.from, s.From), min(e.until, s.Until)}
 				}
