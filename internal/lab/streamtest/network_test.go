@@ -269,7 +269,7 @@ func TestRunReturnsTheHorizonThatPassedItsStart(t *testing.T) {
 	}
 }
 
-func TestAStoreRefusesCallsMeantForAnotherStoreClusterOrVersion(t *testing.T) {
+func TestAStoreRefusesCallsMeantForAnotherStoreClusterOrTimeline(t *testing.T) {
 	n := newNetwork(t, 1, publisher.Limits{})
 	conn, err := dial(n.view.Stores[1].GetAddress())
 	if err != nil {

@@ -22,6 +22,7 @@ func FuzzAFrameIsRefusedOrEncodesBackToItself(f *testing.F) {
 		Grants: []Grant{{1, 2, 3}},
 		Messages: []Message{
 			{Kind: KindFrozen, Range: 1, To: 2},
+			{Kind: KindRejoinAnswer, Range: 1, To: 2, Context: []byte("body")},
 			{RaftType: raftpb.MsgApp, Index: 9, Context: []byte("x"), Entries: someEntries(9)},
 		},
 	}).Encode()

@@ -20,7 +20,8 @@
 //  3. On a follower, [inbox.receiveRaft] hands the entry to Raft. Its acknowledgement
 //     waits in [storage.hold] until the follower's sync has ended.
 //  4. Once a quorum has it, [applier.applyEffects] changes the locks and writes the versions.
-//     On the leader, it gives each committed change to Observer.Commit, which is the feed.
+//     On the leader, it gives each committed change to Observer.Commit. Behind that is package
+//     publisher, which streams the changes and watermarks to the capture nodes.
 //  5. [driver.deliverResults] then has [scheduler.finishRequest] release the latches and answer the client.
 //  6. With each fence, [watermarks.resolve] probes the peers. When their echoes confirm that this store
 //     still leads, Observer.Watermark tells the feed that it has every commit up to some timestamp.
@@ -46,9 +47,9 @@
 // log change, and its entries are applied, when the [driver] drains it. That happens at these points only:
 //
 //   - In [Host.Flush], before and after the requests run, and before each of the three phases of [Host.Tick].
-//   - Before a rare input: one of those that say so in inputs.go, the frame of a peer
-//     that has been away, or a message that is not [routine].
-//   - In [driver.stepNow], for one replica, when an election, a rejoin or a snapshot needs a message's effect at once.
+//   - Before a rare input: a method of inputs.go that begins with [driver.drain], the frame of
+//     a peer that has been away, or a message that is not [routine].
+//   - In [driver.stepNow], for one replica, when a message's effect is needed at once. That method lists the cases.
 //
 // # Invariants
 //
