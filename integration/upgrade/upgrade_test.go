@@ -186,6 +186,10 @@ func upgradeFrom(t *testing.T, earlier string) {
 	}
 
 	s.Stop()
+	backup := t.TempDir()
+	for _, n := range slices.Concat(s.Controls, s.Stores) {
+		check(t, os.CopyFS(filepath.Join(backup, n.Name), os.DirFS(n.Dir)))
+	}
 	s.use(current)
 	s.start()
 	after := s.status()
@@ -233,5 +237,21 @@ func upgradeFrom(t *testing.T, earlier string) {
 	s.start()
 	if got := s.rangefeed("kv", "scan", "invoice/"); strings.Count(got, "archived") != 9 {
 		t.Errorf("after the earlier build was tried, the rows are:\n%s", got)
+	}
+
+	// Go back to the backup as docs/backup.md says, and then upgrade again.
+	s.Stop()
+	for _, n := range s.Nodes() {
+		if check(t, os.RemoveAll(n.Dir)); n.Role != cluster.Capture {
+			check(t, os.CopyFS(n.Dir, os.DirFS(filepath.Join(backup, n.Name))))
+		}
+	}
+	for _, binary := range []string{old, current} {
+		s.use(binary)
+		s.start()
+		if got, _ := s.tail(position...); !slices.Equal(got, unread) || s.status().ClusterID != before.ClusterID {
+			t.Errorf("on the backup, %s serves cluster %s, and a consumer gets %q", binary, s.status().ClusterID, got)
+		}
+		s.Stop()
 	}
 }
