@@ -67,4 +67,5 @@ The new cluster may be older than the backup. Its capture nodes have then logged
 ## Not done
 
 There is no import and no standby, and `verify` has no restore. Billing does not yet wait for the log before it closes a period.
-A set-back to snapshots of disks keeps the cluster's id. A backup from the lost history is recognised only if the log has a position from a later timeline at or below that backup's timestamp.
+A billing period that began before the restored backup cannot be audited, so it stays open unless the operator picks an older backup. Always starting one backup earlier would cure that,
+but adds a day of log to every restore. The better cure is for the log to record the lowest hold now and then, so that a restore can pick the backup which its consumers need.

@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/timeline"
@@ -16,6 +19,9 @@ import (
 
 // segmentsPerGroup keeps each listing short, however long a log has run.
 const segmentsPerGroup = 1000
+
+// maxTrail is how far one partition may be behind another before it counts as stopped.
+const maxTrail = time.Minute
 
 // A Slot is one partition of one log.
 type Slot struct {
@@ -91,10 +97,10 @@ func (a *Archive) ReadChanges(ctx context.Context, c *pb.ArchiveChanges) (change
 	})
 }
 
-// ClusterOf returns the id of the cluster that a checkpoint's history comes from.
-func ClusterOf(history string) (uint64, error) {
+// SourceOf returns the ids of the cluster and the timeline that a checkpoint's history comes from.
+func SourceOf(history string) (clusterID, timelineID uint64, _ error) {
 	position, err := timeline.Parse(history)
-	return position.Cluster, err
+	return position.Cluster, position.Timeline, err
 }
 
 // Slots lists the partitions of all logs.
@@ -162,9 +168,29 @@ func (a *Archive) listPartition(ctx context.Context, slot Slot) ([]logFile, erro
 	return slices.Concat(files...), err
 }
 
+// checkEnd returns an error if a partition has lost its last segments. A sink writes a
+// segment's data files only after the segment before it, so those prove that there was one.
+func (a *Archive) checkEnd(ctx context.Context, slot Slot, files []logFile) error {
+	var committed, begun uint64
+	for _, f := range files {
+		if begun = f.number; f.isSegment {
+			committed = f.number
+		}
+	}
+	if begun <= committed+1 {
+		return nil
+	}
+	return a.read(ctx, slot.segmentPath(committed+1), &pb.ArchiveSegment{}) // It may have been written during the listing.
+}
+
 func (a *Archive) readPartition(ctx context.Context, cluster uint64, slot Slot, log *Log) error {
 	files, err := a.listPartition(ctx, slot)
 	if err != nil {
+		return err
+	}
+	if err := a.checkEnd(ctx, slot, files); errors.As(err, new(*FileError)) {
+		log.Damage, log.damagedEnd = append(log.Damage, err), err
+	} else if err != nil {
 		return err
 	}
 	files = slices.DeleteFunc(files, func(f logFile) bool { return !f.isSegment })
@@ -218,6 +244,23 @@ func (l *Log) Extent() (from, until timestamp.TS) {
 		from, until = max(from, timestamp.TS(segments[0].From)), min(until, timestamp.TS(segments[len(segments)-1].Until))
 	}
 	return from, until
+}
+
+// checkAbreast returns an error that names the slowest partition, if another goes on well
+// beyond reached. That takes a whole segment too, since the sinks may commit only rarely.
+func (l *Log) checkAbreast(reached timestamp.TS) error {
+	var ends []segment
+	for _, partition := range slices.Sorted(maps.Keys(l.segments)) {
+		ends = append(ends, l.segments[partition][len(l.segments[partition])-1])
+	}
+	for _, ahead := range ends {
+		if timestamp.TS(ahead.From) > reached && timestamp.TS(ahead.Until) > reached.Add(maxTrail) {
+			slowest := slices.MinFunc(ends, func(a, b segment) int { return cmp.Compare(a.Until, b.Until) })
+			return fmt.Errorf("partition %d/%d of log %q ends at %s, though partition %d goes on to %s",
+				slowest.Partition, l.Partitions, l.Name, Moment(timestamp.TS(slowest.Until)), ahead.Partition, Moment(timestamp.TS(ahead.Until)))
+		}
+	}
+	return nil
 }
 
 // cover returns how far beyond from, up to until, every partition goes without a gap, and the files of that interval.

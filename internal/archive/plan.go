@@ -83,6 +83,9 @@ func (c Contents) obstacle(reached timestamp.TS) error {
 		case l.damagedEnd != nil && !slices.ContainsFunc(c.Logs, goesFurther):
 			return l.damagedEnd
 		case until <= reached:
+			if err := l.checkAbreast(reached); err != nil {
+				return err
+			}
 		case len(l.Damage) > 0:
 			return l.Damage[len(l.Damage)-1]
 		case from > reached:

@@ -35,7 +35,7 @@ func (a *Archive) PlanPruning(ctx context.Context, keep Retention) (*Pruning, er
 	}
 	p, kept := &Pruning{below: map[Slot]uint64{}}, 0
 	for i, b := range slices.Backward(c.Backups) {
-		if !b.Unfinished() && (kept < max(keep.Backups, 1) || p.Oldest.TS > keep.Since) {
+		if b.Manifest != nil && (kept < max(keep.Backups, 1) || p.Oldest.TS > keep.Since) {
 			p.Oldest, p.Backups, kept = b, c.Backups[:i], kept+1
 		}
 	}
@@ -48,7 +48,13 @@ func (a *Archive) PlanPruning(ctx context.Context, keep Retention) (*Pruning, er
 			for n < len(segments)-1 && segments[n].Until <= uint64(p.Oldest.TS) { // The sink resumes from the last.
 				n++
 			}
-			p.below[Slot{l.Name, partition}], p.Segments = segments[n].number, p.Segments+n
+			// If there is a hole before the first segment that stays, its files are needed once somebody has mended it.
+			if slot := (Slot{l.Name, partition}); segments[n].From <= uint64(p.Oldest.TS) {
+				p.below[slot] = segments[n].number
+			} else if n > 0 {
+				p.below[slot] = segments[n-1].number + 1
+			}
+			p.Segments += n
 		}
 	}
 	return p, nil

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +12,41 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+// A Position is where a backup, or a partition of a log, lies in its cluster's history.
+type Position struct {
+	// Of names the backup or the log.
+	Of      string
+	TS      timestamp.TS
+	History string
+}
+
+// PositionsFrom returns the positions of the complete backups, and of the ends of all partitions, that lie at or above a
+// timestamp. A restore may join any of those to a log that goes on from there.
+func (a *Archive) PositionsFrom(ctx context.Context, from timestamp.TS) (positions []Position, _ error) {
+	backups, err := a.Backups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, b := range backups {
+		if origin := b.Manifest.GetOrigin(); origin != nil { // Its timestamp was settled before the manifest was written.
+			p := timeline.Position{Cluster: origin.Cluster, Timeline: timeline.Chain(origin.Timelines).Current(), TS: b.TS, Settled: b.TS, Mark: b.TS}
+			positions = append(positions, Position{"the backup at " + Moment(b.TS), b.TS, p.String()})
+		}
+	}
+	slots, err := a.Slots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, slot := range slots {
+		if last, _, err := a.LastSegment(ctx, slot); err != nil && !errors.As(err, new(*FileError)) {
+			return nil, err
+		} else if err == nil && last != nil {
+			positions = append(positions, Position{fmt.Sprintf("partition %d of log %q", slot.Partition, slot.Log), timestamp.TS(last.Until), last.History})
+		}
+	}
+	return slices.DeleteFunc(positions, func(p Position) bool { return p.TS < from }), nil
+}
 
 // checkOneHistory returns an error if a log had left a backup's timeline before the backup's timestamp. The cluster was then
 // set back to disks from before the backup, and the log goes on without some commits that the backup has.

@@ -74,7 +74,7 @@ func (c *Cluster) Restore(ctx context.Context, from *archive.Archive, o RestoreO
 		err = r.proveAndFinish(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w. The cluster serves nobody until the restore has been run again, and has finished", err)
+		return nil, r.explain(ctx, err)
 	}
 	var status *client.ClusterStatus
 	if err := c.retry(ctx, func() (err error) {
@@ -98,6 +98,16 @@ type restore struct {
 }
 
 func (r *restore) base() timestamp.TS { return timestamp.TS(r.plan.Manifest.Origin.Ts) }
+
+// explain says in which state a failure has left the cluster. If a second command has opened it, the failure is only a result of that.
+func (r *restore) explain(ctx context.Context, failure error) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	if now, err := r.survey(ctx); err == nil && now.Restore.GetFinished() != 0 {
+		return errors.New("another command has finished this restore, and the cluster serves: `rangefeed status` shows the loss that it has declared")
+	}
+	return fmt.Errorf("%w. The cluster serves nobody until the restore has been run again, and has finished", failure)
+}
 
 func (r *restore) begin(ctx context.Context, o RestoreOptions) (err error) {
 	now := r.latest.Load()

@@ -28,7 +28,10 @@ import (
 const maxUploads = 3
 
 // A destination is a backup location.
-type destination struct{ to *archive.Archive }
+type destination struct {
+	to   *archive.Archive
+	feed *client.Client
+}
 
 // Needs implements sink.Destination.
 func (d destination) Needs() sink.Needs {
@@ -38,7 +41,7 @@ func (d destination) Needs() sink.Needs {
 
 // Open implements sink.Destination.
 func (d destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
-	w := &writer{to: d.to, session: s, slot: archive.Slot{Log: s.Name, Partition: s.Partition.Index}, open: &archive.Builder{}}
+	w := &writer{destination: d, session: s, slot: archive.Slot{Log: s.Name, Partition: s.Partition.Index}, open: &archive.Builder{}}
 	w.uploads.SetLimit(maxUploads)
 	stored, last, err := w.readProgress(ctx, w.slot)
 	if err == nil {
@@ -56,12 +59,13 @@ func (d destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sin
 }
 
 type writer struct {
-	to      *archive.Archive
+	destination
 	session sink.Session
 	slot    archive.Slot
-	cluster uint64           // The location's, once this writer has checked it.
 	number  uint64           // Of the next segment.
 	reached client.Timestamp // Where the last one ends, or 0.
+	// The location has been checked against this cluster and this timeline.
+	cluster, timeline uint64
 
 	open      *archive.Builder
 	scratch   change.Block
@@ -146,9 +150,13 @@ func (w *writer) Flush(ctx context.Context) error {
 
 // Commit implements sink.Writer.
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
-	cluster, err := archive.ClusterOf(p.History)
+	from := max(w.reached, p.Start)
+	cluster, timeline, err := archive.SourceOf(p.History)
 	if err == nil && cluster != w.cluster {
 		err = fatalIfDamaged(w.to.Claim(ctx, cluster))
+	}
+	if err == nil && timeline != w.timeline {
+		err = checkHistory(ctx, w.feed, w.to, from)
 	}
 	if err = cmp.Or(err, w.Flush(ctx)); err != nil {
 		return err
@@ -159,11 +167,11 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	if err := w.to.WriteSegment(ctx, w.slot, w.number, &pb.ArchiveSegment{
 		Cluster: cluster, Partition: w.slot.Partition, Partitions: w.session.Partition.Of,
-		From: uint64(max(w.reached, p.Start)), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress,
+		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress,
 	}); err != nil {
 		return fmt.Errorf("create segment %d: %w", w.number, err)
 	}
-	w.cluster, w.number, w.reached, w.files = cluster, w.number+1, p.Checkpoint, nil
+	w.cluster, w.timeline, w.number, w.reached, w.files = cluster, timeline, w.number+1, p.Checkpoint, nil
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -21,7 +22,7 @@ func Run(ctx context.Context, feed *client.Client, to *archive.Archive, cfg sink
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	err := prepare(ctx, feed, to, &cfg)
 	if err == nil {
-		err = sink.Run(ctx, feed, destination{to}, cfg)
+		err = sink.Run(ctx, feed, destination{to, feed}, cfg)
 	}
 	if isGap(err) {
 		return fmt.Errorf("%w. A log has no gaps, so this one ends here: start one under another --name, and then take a new backup", err)
@@ -36,7 +37,7 @@ func prepare(ctx context.Context, feed *client.Client, to *archive.Archive, cfg 
 		return err
 	}
 	trial.Close()
-	cluster, err := archive.ClusterOf(trial.History())
+	cluster, _, err := archive.SourceOf(trial.History())
 	if err != nil {
 		return err
 	}
@@ -58,9 +59,16 @@ func prepare(ctx context.Context, feed *client.Client, to *archive.Archive, cfg 
 		}
 		starts = append(starts, b.TS)
 	}
-	for _, ts := range append(starts, trial.From().Add(-headStart)) {
-		if earlier, err := feed.Read(ctx, client.Options{From: &ts, Keys: cfg.Keys}); err == nil {
-			earlier.Close()
+	candidates := slices.Clone(starts)
+	for back := headStart; back > 0; back = (back / 2).Truncate(time.Millisecond) { // Just after a restore, the whole head start is not to be had.
+		candidates = append(candidates, trial.From().Add(-back))
+	}
+	for _, ts := range candidates {
+		err := probe(ctx, feed, client.Options{From: &ts, Keys: cfg.Keys})
+		if err == nil {
+			err = checkHistory(ctx, feed, to, ts)
+		}
+		if err == nil {
 			cfg.From = &ts
 			break
 		} else if !isGap(err) {
@@ -71,6 +79,30 @@ func prepare(ctx context.Context, feed *client.Client, to *archive.Archive, cfg 
 		cfg.Log.Warn("the location has no backup that this log can follow, so take one with `rangefeed backup`: a log alone cannot be restored")
 	}
 	return nil
+}
+
+// probe returns why the cluster would refuse a feed.
+func probe(ctx context.Context, feed *client.Client, o client.Options) error {
+	r, err := feed.Read(ctx, o)
+	if err == nil {
+		r.Close()
+	}
+	return err
+}
+
+// checkHistory returns a *client.HistoryDivergedError if the location has commits at or above from that the cluster has lost.
+// A restore would mix those with what a log goes on to write. A cluster that is set back to snapshots of its disks keeps its id.
+func checkHistory(ctx context.Context, feed *client.Client, to *archive.Archive, from client.Timestamp) error {
+	positions, err := to.PositionsFrom(ctx, from)
+	for _, p := range positions {
+		err := probe(ctx, feed, client.Options{From: &p.TS, Until: &p.TS, History: p.History})
+		if errors.As(err, new(*client.HistoryDivergedError)) {
+			return sink.Fatal(fmt.Errorf("the cluster does not continue %s: %w", p.Of, err))
+		} else if err != nil && !isGap(err) { // The log's own feed meets any other gap.
+			return err
+		}
+	}
+	return err
 }
 
 // isGap reports whether the cluster has refused a feed because it lacks some of its history.
