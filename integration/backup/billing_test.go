@@ -1,0 +1,56 @@
+//go:build integration
+
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+)
+
+func TestThePeriodOfTheLastBackupClosesAfterARestoreFromAnOlderOne(t *testing.T) {
+	t.Parallel()
+	closeThePeriodOfTheLastBackup(t, func(older client.Timestamp) []string { return []string{"--backup", older.String()} })
+}
+
+func TestThePeriodOfTheLastBackupClosesAfterADefaultRestore(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A billing period that began before the restored backup, and is still open, never closes", "will never be closed") {
+		return
+	}
+	closeThePeriodOfTheLastBackup(t, func(client.Timestamp) []string { return nil })
+}
+
+func closeThePeriodOfTheLastBackup(t *testing.T, restoreFlags func(older client.Timestamp) []string) {
+	const period = time.Second
+	s, dir, postgres := start(t, cluster.Config{}), t.TempDir(), outside.StartPostgres(t)
+	bill := func(from *site, until client.Timestamp, more ...string) {
+		from.begin(append([]string{"sink", "postgres", "--name", "billing", "--url", postgres.URL, "--table", "invoices", "--prefix", "invoice/",
+			"--history", "--period", period.String(), "--until", until.String()}, more...)...).succeeds()
+	}
+	bill(s, s.now())
+	older := s.begin("backup", "--to", dir, "--json").succeeds().TS
+	bill(s, older.Add(period))
+	s.begin("kv", "put", "invoice/1", "1").succeeds()
+	bill(s, s.begin("backup", "--to", dir, "--json").succeeds().TS)
+	s.logUpToNow("log", dir, "--from", older.String()).succeeds()
+	s.Stop()
+
+	r := start(t, cluster.Config{})
+	loss := r.begin(append(append([]string{"restore", "--from", dir}, restoreFlags(older)...), "--json")...).succeeds().Losses[0]
+	r.begin("kv", "put", "invoice/2", "1").succeeds()
+	bill(r, r.now().Add(period), "--accept-loss", loss.ID)
+	conn, err := pgx.Connect(t.Context(), postgres.URL)
+	must(t, err)
+	var billed int
+	must(t, conn.QueryRow(t.Context(), `SELECT sum(count) FROM billing_closed_periods`).Scan(&billed), conn.Close(t.Context()))
+	if billed != 2 {
+		t.Errorf("the closed periods have %d invoices, want 2", billed)
+	}
+}
