@@ -27,12 +27,14 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [large-transactions](large-transactions.md): transactions larger than capture's memory, and what they cost others.
 - [lock-limits](lock-limits.md): a hard limit on locks, and requests whose cost grew with what came before.
 - [split-and-merge](split-and-merge.md): splits without elections, and merges as two-phase commit.
+- [store-shape](store-shape.md): how `replica.Host` was taken apart, where Raft is drained, and why applying only lists its results.
 
 ## Control
 
 - [oracle](oracle.md): timestamps that a quorum confirms, with no lease.
 - [placement](placement.md): copysets, and scattering 150,000 ranges.
 - [control-disks](control-disks.md): who may vote after a restart with an empty or old disk.
+- [broken-links](broken-links.md): why repair goes by every node's word, when the oracle makes way, and how the link is named.
 
 ## From store to capture
 
@@ -71,6 +73,10 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [changing-tables](changing-tables.md): why a tables file may only grow, how a table is loaded in place, and where dead letters live.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 - [sink-model](sink-model.md): a model of an operator, run against every sink, and what it has found.
+- [sink-parts](sink-parts.md): the parts of a sink's core.
+- [sink-limits](sink-limits.md): one rule for a destination's limits of size, time and rate.
+- [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, and what becomes of older indexes.
+- [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
 
 ## Operating
 
@@ -79,6 +85,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [stuck-nodes](stuck-nodes.md): a node whose disk or loop hangs plays dead.
 - [hot-keys-in-status](hot-keys-in-status.md): when a key or a refusal is worth showing, and to whom.
 - [web-page](web-page.md): a page that works when the cluster does not.
+- [cluster-version](cluster-version.md): one number for all formats between nodes and on their disks.
+- [copied-directories](copied-directories.md): birth times, a restored cluster's new id, and declared losses.
+- [online-backup](online-backup.md): a backup's files, why the command drives the stores, and why a restore goes through Raft.
 
 ## Measuring and testing
 
@@ -98,5 +107,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
 - [races-and-planted-bugs](races-and-planted-bugs.md): the race detector, the planted bugs, fuzzing and fresh seeds, once more after the fixes.
 - [hunts](hunts.md): what independent testers have found in each part, and their leads.
-- [known-issues](known-issues.md): the figures behind the README's known issues.
+- [test-tiers](test-tiers.md): the quick tier, the order of CI, and expected failures that name their symptom.
+- [writing-each-thing-once](writing-each-thing-once.md): one route cache, hedger, frame parser, memory account and throttle, and why lines rose.
+- [changes-up-to-ee6a5eae](changes-up-to-ee6a5eae.md): the changelog before the first release.
+- [known-issues](known-issues.md): the figures behind the known issues.
 - [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.

@@ -1,0 +1,28 @@
+# Tiers of tests
+
+**The problem.** The only gate was `.ci/run`, which took 28 minutes on 32 cores, so eight branches could not each pass it before a merge. It never ran the race detector.
+Its test of a ten-minute pause, and its downloads, began only after `make test`. An expected failure passed whatever its test found.
+
+## The quick tier
+
+`make quick` selects by leaving out the packages that start clusters, so that a new package is in it unless somebody says otherwise.
+
+Our first version ran all the simulation's default seeds. On two cores those took 505 s, `replica` took 253 s, and no other package took over a minute. People who share a machine have three or four cores each,
+so the seeds now scale with the cores: each core takes a thirty-second of them. `replica`'s tests now run in parallel.
+
+## The race detector
+
+It runs on the quick tier's packages, at a low priority, beside the other stages. It makes them up to eleven times slower: `engine` went from 48 s to 532 on two cores, and `push` from 58 to 182.
+The simulation has one goroutine for each seed, so we left it out. The first run found one race, in a test's scripted feed.
+
+## Expected failures
+
+A mark now has a pattern that the failure must match, and a panic fails the suite. We ran 26 marked tests unmarked to get their patterns.
+We knew of one that panicked, the test of a torn transaction. The run showed a second: the test of a disk with no byte left called `Fatal` inside `sync.OnceFunc`.
+
+A marked test that passes is still accepted, since several of these bugs are races or need crowded cores.
+
+## What failed
+
+We ran the whole of CI beside eight other workloads, to find breaks early. At a load average of 500, control nodes took ten seconds to start, and 35 tests had failed before we gave up.
+We could not tell a break from a timeout, and the run slowed everything else. On a shared machine, run one package at a time.
