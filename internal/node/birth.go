@@ -28,6 +28,8 @@ const (
 	// rebirthInterval is how often BirthFile is replaced. A backup that is written over the directory that it
 	// came from keeps the files' birth times, and is noticed only if BirthFile has been replaced since.
 	rebirthInterval = 2 * time.Second
+	// maxClockError is how wrong the clock of the machine that makes a copy may be.
+	maxClockError = 10 * 365 * 24 * time.Hour
 )
 
 // A CopyMark says whether a data directory has been copied file by file, and so may be an old backup.
@@ -86,10 +88,18 @@ func (m *CopyMark) checkBirth() error {
 	if recorded == 0 || string(text) != birthRecord(recorded) {
 		return nil
 	}
-	if actual, err := birthTime(path); err != nil || actual == recorded {
+	t, err := times.Stat(path)
+	if err != nil || t.HasBirthTime() && !provesCopy(time.Unix(0, recorded), t.BirthTime(), t.ChangeTime()) {
 		return err
 	}
 	return m.Set()
+}
+
+// provesCopy reports whether a file's birth time is that of a copy of the one that was born at the recorded time.
+// One that is long before that, or long after the file last changed, is damage. Btrfs leaves such a time after
+// a power cut, in kernels that lack the fix "btrfs: populate otime when logging an inode item".
+func provesCopy(recorded, born, changed time.Time) bool {
+	return !born.Equal(recorded) && born.After(recorded.Add(-maxClockError)) && born.Before(changed.Add(maxClockError))
 }
 
 // renewBirth replaces BirthFile. The directory needs no sync, since the earlier file is as good after a power cut.

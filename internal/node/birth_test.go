@@ -67,3 +67,17 @@ func TestOnlyACopyOfADirectoryIsTakenForOne(t *testing.T) {
 		})
 	}
 }
+
+func TestABirthTimeThatAPowerCutHasDamagedProvesNoCopy(t *testing.T) {
+	recorded := time.Date(2027, 1, 8, 9, 0, 0, 0, time.UTC)
+	for _, damaged := range []time.Time{time.Unix(0, 0), time.Unix(4096, 0), time.Unix(1<<40, 0), time.Unix(-1<<40, 0)} {
+		if provesCopy(recorded, damaged, recorded) {
+			t.Errorf("a birth time of %v was taken for that of a copy", damaged)
+		}
+	}
+	for _, copied := range []time.Time{recorded.Add(1), recorded.AddDate(20, 0, 0), recorded.AddDate(-1, 0, 0)} {
+		if !provesCopy(recorded, copied, copied) {
+			t.Errorf("a copy that was made at %v was not noticed", copied)
+		}
+	}
+}
