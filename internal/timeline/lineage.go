@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -57,6 +58,21 @@ func (l Lineage) Descend(parent *pb.Ancestor, id uint64) Lineage {
 func (l Lineage) Lose(loss *pb.Loss, horizon timestamp.TS) Lineage {
 	losses := append(l.Unaccepted(horizon, timestamp.Max, nil), loss)
 	return Lineage{&pb.Lineage{ClusterId: l.GetClusterId(), Ancestors: l.GetAncestors(), Losses: losses}}
+}
+
+// LossID names a loss after the timeline that begins with it.
+func LossID(timeline uint64) string { return fmt.Sprintf("%016x", timeline) }
+
+// LostSince returns the losses that have been declared from the restore of an ancestor on.
+// It returns nil if that restore has none, or if the cluster with that id is no ancestor.
+func (l Lineage) LostSince(ancestor uint64) []*pb.Loss {
+	for _, a := range l.GetAncestors() {
+		i := slices.IndexFunc(l.Losses, func(loss *pb.Loss) bool { return loss.Id == LossID(a.NextTimeline) })
+		if a.ClusterId == ancestor && i >= 0 {
+			return l.Losses[i:]
+		}
+	}
+	return nil
 }
 
 // Unaccepted returns the losses that may have taken commits above from and at or below until, but for those with the given ids.

@@ -3,7 +3,6 @@ package oracle
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 
 	"google.golang.org/protobuf/proto"
@@ -62,7 +61,7 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 			lineage = lineage.Descend(parent, id)
 		}
 		if b.Cause != "" {
-			lineage = lineage.Lose(&pb.Loss{Id: fmt.Sprintf("%016x", next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause}, horizon)
+			lineage = lineage.Lose(&pb.Loss{Id: timeline.LossID(next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause}, horizon)
 		}
 		r.Timelines, r.Lineage = timelines.Trim(horizon).Begin(next, end).From(end+1), lineage.Lineage
 		return nil

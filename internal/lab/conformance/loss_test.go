@@ -3,13 +3,24 @@ package conformance
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
+
+// acceptingLosses returns the part of a query that accepts every loss which has been declared.
+func (s site) acceptingLosses() string {
+	query := url.Values{}
+	for _, loss := range s.fullStatus().Losses {
+		query.Add("accept_loss", loss.ID)
+	}
+	return query.Encode()
+}
 
 func TestNoFeedOrAuditCrossesTheLossOfARestoreUntilItAcceptsThat(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 2, Shards: 2})
@@ -55,4 +66,23 @@ func TestNoFeedOrAuditCrossesTheLossOfARestoreUntilItAcceptsThat(t *testing.T) {
 	if e, ok := errors.AsType[*client.DataLostError](err); !ok || !slices.Equal(e.Losses, losses) {
 		t.Errorf("the Go client got %v", err)
 	}
+}
+
+// A bare timestamp has no history to refuse, and the old stores' audit agrees with their feed.
+func TestAcceptingOldStoresDeclaresALoss(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	from := s.commit("invoice/1", "a")[0].TS
+	copies, copied := s.backUpFrozen(), time.Now().Add(oracleLead)
+	until := s.commit("invoice/2", "b")[0].TS
+	s.settles()
+	s.Stop()
+	each(s.Stores, func(n *cluster.Node) { s.must(n.Restore(copies)) })
+	s.acceptOldStores(copied)
+	for _, verb := range []string{"tail", "audit"} {
+		args := []string{verb, "--from", fmt.Sprint(from), "--until", fmt.Sprint(until)}
+		s.rangefeed(5, args...)
+		s.rangefeed(0, append(args, "--accept-loss", s.fullStatus().Losses[0].ID)...)
+	}
+	feed, changes := s.feed(""), s.commit("invoice/3", "c")
+	s.same(feed.past(changes[0].TS), changes)
 }

@@ -23,7 +23,7 @@ func TestARestoredClusterStartsNoUnknownConsumerAtThePresent(t *testing.T) {
 	s.feed("consumer=reloaded&snapshot=true")
 	s.call(s.capture, `POST /v1/consumers/new/ack {"ts":"%d"}`, kept).is(200)
 	for _, query := range []string{"consumer=kept", "consumer=new", fmt.Sprint("consumer=lost&from=", kept), "consumer=lost"} {
-		if from := s.feed("%s", query).from; from != kept {
+		if from := s.feed("%s&%s", query, s.acceptingLosses()).from; from != kept {
 			t.Errorf("%s starts at %d, want %d", query, from, kept)
 		}
 	}

@@ -262,7 +262,7 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 	s.holds("invoice/1", "last")
 	s.refuses(confirmed, "")
 	third := s.commit("invoice/3", "c")
-	s.same(only(s.feed("from=0").past(third[0].TS), func(e event) bool { return e.Key != "invoice/1" }), third)
+	s.same(only(s.feed("from=0&%s", s.acceptingLosses()).past(third[0].TS), func(e event) bool { return e.Key != "invoice/1" }), third)
 
 	// The flag is still on the command line.
 	later := s.feed("").position(s.commit("invoice/4", "d"))
