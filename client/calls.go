@@ -150,7 +150,7 @@ func call[Request, Reply any](ctx context.Context, c *Client, m method[Request, 
 		}
 		if errors.Is(err, errOtherCluster) {
 			_, verdict := c.survey(ctx, nil, c.cfg.Silence, func([]captureNode) bool { return true })
-			if _, replaced := errors.AsType[*HistoryDivergedError](verdict); replaced {
+			if errors.As(verdict, new(*HistoryDivergedError)) || errors.As(verdict, new(*DataLostError)) {
 				return reply, verdict
 			}
 		}

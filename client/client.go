@@ -78,6 +78,9 @@ type Config struct {
 	MaxEarlyChanges int
 	// AcceptLoss has the ids of the losses that feeds and audits may overlap. See [DataLostError].
 	AcceptLoss []string
+	// Cluster is for a server that is part of the cluster, as a capture node is, and returns the id of that.
+	// Without it, a Client reads only the cluster that answers first, and not even a restored copy of that.
+	Cluster func() uint64
 	// Log hears of reconnects and of new consumers. Nil is silent.
 	Log *slog.Logger
 }
@@ -261,15 +264,23 @@ func (c *Client) adoptAnother(ctx context.Context, address string, keys *pb.Feed
 // meet binds the client to the cluster of the first node that describes itself, and refuses those of any other.
 // It must come before a node's peers are learned, since their addresses may go to another cluster.
 func (c *Client) meet(address string, node *pb.FeedNode) error {
-	if id := node.GetClusterId(); !c.cluster.CompareAndSwap(0, id) && c.cluster.Load() != id {
+	if c.cluster.CompareAndSwap(0, node.GetClusterId()); c.clusterID() != node.GetClusterId() {
 		return &nodeError{address, errOtherCluster}
 	}
 	return nil
 }
 
+// clusterID returns the id of the cluster that the client reads, or 0 if it has yet to meet one.
+func (c *Client) clusterID() uint64 {
+	if c.cfg.Cluster != nil {
+		return c.cfg.Cluster()
+	}
+	return c.cluster.Load()
+}
+
 // forCluster marks a call so that a node of another cluster refuses it.
 func (c *Client) forCluster(ctx context.Context) context.Context {
-	if id := c.cluster.Load(); id != 0 {
+	if id := c.clusterID(); id != 0 {
 		return metadata.AppendToOutgoingContext(ctx, pb.FeedClusterKey, strconv.FormatUint(id, 10))
 	}
 	return ctx

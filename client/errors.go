@@ -51,10 +51,15 @@ type Loss = httpapi.Loss
 
 // A DataLostError refuses a feed or an audit that overlaps a loss, as after a restore. The cluster
 // holds the position, so nothing needs reloading. Once a person has decided to go on without
-// the lost commits, put the losses' ids in Config.AcceptLoss.
+// the lost commits, make a new Client with the losses' ids in Config.AcceptLoss.
+//
+// A Client that has met the original of a restored cluster gets it from every call, since it reads no other cluster.
+// Only its feeds are told if their position lies after the backup, by a [HistoryDivergedError].
 type DataLostError struct {
 	Message string
 	Losses  []Loss
+
+	restored bool // The losses are those of a cluster that has taken the place of the client's own.
 }
 
 func (e *DataLostError) Error() string { return e.Message }
@@ -121,6 +126,9 @@ func classify(address string, err error) error {
 	case httpapi.CodeDeletionsDiffer:
 		return &deletionsError{refusal.GetDeletions()}
 	case pb.FeedOtherCluster:
+		if losses := httpapi.LossesOf(refusal.GetLosses()); losses != nil {
+			return &nodeError{address, &restoredError{losses}}
+		}
 		return &nodeError{address, errOtherCluster}
 	}
 	switch s.Code() {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -217,6 +218,9 @@ func (f *follower) connect(ctx context.Context) (*connection, error) {
 		if err == nil {
 			f.reader.nodes.Store(&conn.addresses)
 			return conn, nil
+		}
+		if lost, ok := errors.AsType[*DataLostError](err); ok && lost.restored {
+			err = cmp.Or(f.client.checkInRestored(ctx, f.req), err)
 		}
 		if err := f.failed(ctx, err, maxSilenceFactor); err != nil {
 			return nil, err

@@ -114,13 +114,14 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 		err     error
 	}
 	var (
-		answers = make(chan answer)
-		asked   = map[string]bool{}
-		waiting int
-		nodes   []captureNode
-		failure error
-		foreign = map[string]bool{}
-		grace   *time.Timer
+		answers  = make(chan answer)
+		asked    = map[string]bool{}
+		waiting  int
+		nodes    []captureNode
+		failure  error
+		foreign  = map[string]bool{}
+		restored *restoredError
+		grace    *time.Timer
 	)
 	for {
 		order := c.addresses()
@@ -141,7 +142,7 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 		a := <-answers
 		waiting--
 		if a.err != nil {
-			foreign[a.address] = errors.Is(a.err, errOtherCluster)
+			foreign[a.address] = errors.As(a.err, &restored) || errors.Is(a.err, errOtherCluster)
 			// One node's refusal is not final while another may yet answer.
 			if _, retry := errors.AsType[*nodeError](failure); !retry {
 				failure = a.err
@@ -160,6 +161,9 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 		return nodes, nil
 	case !slices.ContainsFunc(c.cfg.Addresses, func(address string) bool { return !foreign[address] }):
 		// If only some are, the cluster may be down and their addresses reused.
+		if restored != nil {
+			return nil, restored.dataLost()
+		}
 		return nil, &HistoryDivergedError{Message: "the position is from another history (every listed address now answers for another cluster " +
 			"than the one that was being read). If that was restored from a backup of it, start again from the saved position, which is then checked. " +
 			"If it is any other, and the right one, build what was built from the feed afresh, from a snapshot"}

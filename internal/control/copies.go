@@ -63,6 +63,9 @@ func (s *server) restoreCopied(ctx context.Context) error {
 	case !known:
 		return errNoTimelines
 	case s.oracle.Lineage().Parent().GetNextTimeline() == timelines.Current(): // The call is a repeat.
+	case !waiting && s.quorum.Restored():
+		return httpapi.Conflict("this cluster has already been restored from cluster %d, and `rangefeed status` lists its losses. If you meant another restore: %v",
+			s.oracle.Lineage().Parent().ClusterId, errNoCopies)
 	case !waiting:
 		return errNoCopies
 	default:

@@ -40,15 +40,20 @@ func DataLost(unaccepted []*pb.Loss) error {
 	if len(unaccepted) == 0 {
 		return nil
 	}
-	var ids, descriptions []string
 	losses := LossesOf(unaccepted)
+	e := Errorf(http.StatusConflict, CodeDataLost, "%s", ExplainLosses(losses))
+	e.Losses = losses
+	return e
+}
+
+// ExplainLosses says what may be lost, and how a reader goes on.
+func ExplainLosses(losses []Loss) string {
+	var ids, descriptions []string
 	for _, l := range losses {
 		ids, descriptions = append(ids, l.ID), append(descriptions, l.String())
 	}
-	e := Errorf(http.StatusConflict, CodeDataLost, "%s. To go on without them, add --accept-loss %s to the command, or accept_loss to the request; nothing needs reloading for that",
+	return fmt.Sprintf("%s. To go on without them, add --accept-loss %s to the command, or accept_loss to the request; nothing needs reloading for that",
 		strings.Join(descriptions, "; "), strings.Join(ids, ","))
-	e.Losses = losses
-	return e
 }
 
 // AcceptedLosses returns the ids in a query's accept_loss, which may be repeated or have commas between them.

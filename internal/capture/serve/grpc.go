@@ -153,6 +153,9 @@ func (s *Server) checkCluster(ctx context.Context) error {
 	if view.ClusterID != 0 {
 		e.Code = pb.FeedOtherCluster
 	}
+	if id, err := strconv.ParseUint(want[0], 10, 64); err == nil {
+		e.Losses = httpapi.LossesOf(view.Lineage.LostSince(id))
+	}
 	return e
 }
 

@@ -161,6 +161,10 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		Addresses:       []string{n.Addr},
 		Route:           client.RouteShards,
 		MaxEarlyChanges: mergeEarlyChanges,
+		Cluster: func() uint64 { // It changes if the node follows a restore.
+			view, _ := cfg.Control.View()
+			return view.ClusterID
+		},
 		Dial: func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 			return n.Dial(address, append(opts, grpc.WithInitialWindowSize(mergeWindowBytes))...)
 		},

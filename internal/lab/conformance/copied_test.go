@@ -97,6 +97,7 @@ func TestCopiedDirectoriesServeOnlyUnderANewIDThatKeepsTheParentsPositions(t *te
 		s.call(s.capture, `POST /v1/consumers/c/ack {"ts":"%d","history":%q}`, kept.TS, kept.History).is(200)
 		s.restart(s.Nodes(), intact)
 	}
+	s.says("already been restored", "restore", "--copied")
 	if status := s.fullStatus(); status.ClusterID != restored.ClusterID || status.ParentID != original {
 		t.Fatalf("after restarts it is cluster %d, with parent %d", status.ClusterID, status.ParentID)
 	}
@@ -128,7 +129,7 @@ func TestNoClientTakesARestoredCopyAtTheSameAddressesForItsCluster(t *testing.T)
 	if open.Commit(soon()) == nil {
 		t.Error("the copy acknowledged a commit to a writer of the original")
 	}
-	if _, err := reader.Now(s.context()); !errors.As(err, new(*client.HistoryDivergedError)) {
+	if _, err := reader.Now(s.context()); !errors.As(err, new(*client.DataLostError)) {
 		t.Errorf("a reader of the original got %v", err)
 	}
 	s.holds("invoice/1", "a")
@@ -155,12 +156,20 @@ func TestNoDirectoryOfTheParentUndoesARestore(t *testing.T) {
 	s.Stop()
 	backup := s.copyFiles(s.Nodes()...)
 	s.restart(nil, intact)
+	// The parent has had more elections and ticks than the restored cluster will have, so its disk would win a comparison of those.
+	for _, n := range slices.Repeat(s.Controls, 2) {
+		s.restart([]*cluster.Node{n}, intact)
+	}
 	lost := s.feed("").position(s.commit("invoice/1", "lost"))
+	for range 3 {
+		s.settles()
+	}
 	s.Stop()
 	parent := s.backUp()
 	s.startCopies(backup, s.Nodes())
 	id := s.decide("restore", "--copied").ClusterID
 	own := s.feed("").position(s.commit("invoice/1", "paid"))
+	s.call(s.capture, `POST /v1/consumers/billing/ack {"ts":"%d"}`, own.TS).is(200)
 	s.settles()
 
 	s.restart(s.Controls[:1], from(parent))
@@ -171,6 +180,7 @@ func TestNoDirectoryOfTheParentUndoesARestore(t *testing.T) {
 	s.restart(s.Nodes(), intact)
 	for _, address := range s.ControlAddrs() {
 		s.says(fmt.Sprint(id), "status", "--json", "--control", address)
+		s.says("billing", "status", "--json", "--control", address)
 	}
 	s.holds("invoice/1", "paid")
 	s.accepts(own, "")
