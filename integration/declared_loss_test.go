@@ -48,14 +48,20 @@ func TestALedgerClosesNoPeriodAcrossARestoreUntilItAcceptsTheLoss(test *testing.
 
 	const closedInLoss = `SELECT count(*) FROM lossy_closed_periods WHERE until_ts > $1`
 	loss, until := restored.Losses[0], l.now(t).Add(2*time.Second).String()
-	before := count(closedInLoss, int64(loss.From))
+	before, closedBefore := count(closedInLoss, int64(loss.From)), count(`SELECT coalesce(max(until_ts), 0) FROM lossy_closed_periods`)
 	t.start("--until", until).expectExit(t, 5, "--accept-loss "+loss.ID)
 	if after := count(closedInLoss, int64(loss.From)); after != before {
 		t.Fatalf("%d periods closed before the loss was accepted", after-before)
 	}
+	t.exec(t, `DROP TABLE lossy_period_losses`) // The tables of an earlier release lack it.
 	t.start("--until", until, "--accept-loss", loss.ID).expectExit(t, 0, "")
 	if closed, rows := count(closedInLoss, int64(loss.Until)), count(`SELECT count(*) FROM `+t.invoices); closed == 0 || rows != 2 {
 		t.Fatalf("%d periods have closed after the loss, and the table has %d rows", closed, rows)
+	}
+	const wronglyMarked = `SELECT count(*) FROM lossy_closed_periods c WHERE until_ts > $4 AND
+		(until_ts > $1 AND from_ts < $2) <> EXISTS (SELECT FROM lossy_period_losses l WHERE l.period_end = c.period_end AND loss = $3)`
+	if wrong := count(wronglyMarked, int64(loss.From), int64(loss.Until), loss.ID, closedBefore); wrong > 0 {
+		t.Fatalf("%d periods overlap the loss and are not marked, or the reverse", wrong)
 	}
 	t.sync(0, "")
 }

@@ -225,6 +225,10 @@ func (a *auditor) Consumer(context.Context, string) (client.Consumer, error) {
 	return client.Consumer{TS: a.hold, HoldLeft: 72 * time.Hour}, nil
 }
 
+func (*auditor) AcceptedLosses(context.Context, client.Timestamp, client.Timestamp, client.Keys) ([]client.Loss, error) {
+	return nil, nil
+}
+
 func (a *auditor) Audit(_ context.Context, from, until client.Timestamp, _ client.Keys) (sum client.Sum, _ error) {
 	if from < a.horizon {
 		return sum, &client.ResumeTooOldError{Horizon: a.horizon}

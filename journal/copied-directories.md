@@ -27,6 +27,7 @@ Only the inode number and the birth time were tried. The other rows are reasoned
 That costs one small synced write each time. A copy that is written over its own directory within those two seconds of running is not noticed.
 
 Only proof counts. A file that is missing or damaged, or was written where there are no birth times, does not make a copy, since promise 10 forbids a power cut to need a person.
+Nor does a birth time that is [decades out](bugs/a-power-cut-of-btrfs-could-look-like-a-copy.md).
 The verdict is kept as the empty file `rangefeed.copied`, so a second start does not forget it. An operator can create the same file for a snapshot or an earlier release's backup, so those need no flag.
 The lab makes copies that are not noticed by leaving the birth file out (`cluster.Snapshot`), so the tests of old disks need no switch in the product.
 
@@ -55,7 +56,9 @@ A loss is an id and an interval. It is declared only together with a new timelin
 - It ends at the oracle's mark, and the command waits until timestamps have passed that. If it ended at the present, a feed of other ranges could pass it before its capture node had heard of it.
 - It is an error and not an event, because readers skip events that they do not know. It applies to all keys, because a lost primary tears transactions in sound ranges.
 - The reader names the id in each request, and control records no acceptance. That also serves readers without names, and a flag that is left over cannot accept a later loss.
+- **A running Go client is told the losses, but does not follow.** Following would be safe for feeds with a position, but a feed from the present would start in the copy unawares. So the node's refusal lists the losses, and a Reader has a second client check its position there.
+- **PostgreSQL lists the periods in a table of their own.** A column of `NAME_closed_periods` would be harder to overlook, but adding it needs the owner's rights and a lock that stops every bill. The sink learns the losses by asking for the interval without accepting any, which needs no new call and costs nothing without `--accept-loss`.
 
 ## What is left
 
-A snapshot of a disk or file system keeps birth times, and is not noticed. The PostgreSQL sink does not record which of its closed periods overlap a loss that it has accepted.
+A snapshot of a disk or file system keeps birth times, and is not noticed. `restore --moved` on a backup, and putting the parent's directories back, lose commits and declare no loss.

@@ -21,6 +21,7 @@ import (
 	"math/big"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -31,14 +32,16 @@ func main() {
 	period := flag.Duration("period", time.Hour, "the length of the period")
 	start := time.Now()
 	flag.TextVar(&start, "start", start, "when the period begins, in RFC 3339")
+	acceptLoss := flag.String("accept-loss", "", "the ids of the declared losses that the period may overlap, with commas between them")
 	flag.Parse()
-	if err := closePeriod(context.Background(), *capture, start, start.Add(*period)); err != nil {
+	cfg := client.Config{Addresses: []string{*capture}, GiveUpAfter: time.Minute, AcceptLoss: strings.Split(*acceptLoss, ",")}
+	if err := closePeriod(context.Background(), cfg, start, start.Add(*period)); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func closePeriod(ctx context.Context, capture string, start, end time.Time) error {
-	c, err := client.New(client.Config{Addresses: []string{capture}, GiveUpAfter: time.Minute})
+func closePeriod(ctx context.Context, cfg client.Config, start, end time.Time) error {
+	c, err := client.New(cfg)
 	if err != nil {
 		return err
 	}
@@ -79,6 +82,13 @@ func closePeriod(ctx context.Context, capture string, start, end time.Time) erro
 	}
 	if seen != audit {
 		return fmt.Errorf("billed %+v, but the stores have %+v", seen, audit)
+	}
+	losses, err := c.AcceptedLosses(ctx, from, until, invoices)
+	if err != nil {
+		return err
+	}
+	for _, loss := range losses {
+		fmt.Println("incomplete:", loss)
 	}
 	for _, carrier := range slices.Sorted(maps.Keys(bills)) {
 		fmt.Printf("%s\t%s\n", carrier, exactly(bills[carrier]))

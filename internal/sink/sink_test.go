@@ -41,6 +41,10 @@ func historyAt(ts client.Timestamp) string { return fmt.Sprint("history of ", ts
 
 func (*scriptedFeed) Now(context.Context) (client.Timestamp, error) { return first, nil }
 
+func (*scriptedFeed) AcceptedLosses(context.Context, client.Timestamp, client.Timestamp, client.Keys) ([]client.Loss, error) {
+	return nil, nil
+}
+
 func (*scriptedFeed) Audit(context.Context, client.Timestamp, client.Timestamp, client.Keys) (client.Sum, error) {
 	return client.Sum{}, errors.ErrUnsupported
 }

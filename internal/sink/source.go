@@ -20,6 +20,7 @@ type Feed interface {
 	AckAsSink(ctx context.Context, name string, ts client.Timestamp, as client.SinkReport) error
 	Consumer(ctx context.Context, name string) (client.Consumer, error)
 	Audit(ctx context.Context, from, until client.Timestamp, keys client.Keys) (client.Sum, error)
+	AcceptedLosses(ctx context.Context, from, until client.Timestamp, keys client.Keys) ([]client.Loss, error)
 	ReportSink(ctx context.Context, r client.SinkReport) error
 }
 

@@ -1,0 +1,42 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+const lossesTable = `
+	CREATE TABLE IF NOT EXISTS {losses} ( -- The periods that may lack commits, because they were audited across an accepted loss.
+		period_end timestamptz,
+		loss       text,
+		from_ts    bigint NOT NULL, -- Of the loss. Exclusive.
+		until_ts   bigint NOT NULL, -- Inclusive.
+		cause      text NOT NULL,
+		PRIMARY KEY (period_end, loss)
+	);`
+
+// recordLosses marks the period that begins at d.open with the accepted losses that a part of it overlaps.
+// It comes before that part's audit is stored, so the marks are there by the time that the period closes.
+func (d *Destination) recordLosses(ctx context.Context, conn *pgx.Conn, feed sink.Feed, cfg sink.Config, from, until client.Timestamp) error {
+	losses, err := feed.AcceptedLosses(ctx, from, until, cfg.Keys)
+	if err != nil || len(losses) == 0 {
+		return err
+	}
+	// Earlier releases did not make the table. Making it only now spares an upgrade the privilege.
+	found, err := exists(ctx, conn, d.own.plus(ownSuffixes["{losses}"]))
+	if err == nil && !found {
+		_, err = conn.Exec(ctx, lockSchema+";"+d.sql(lossesTable))
+	}
+	if err != nil {
+		return err
+	}
+	var batch pgx.Batch
+	for _, l := range losses {
+		batch.Queue(d.sql(`INSERT INTO {losses} VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING`), d.open.Add(d.cfg.Period), l.ID, int64(l.From), int64(l.Until), l.Cause)
+	}
+	return conn.SendBatch(ctx, &batch).Close()
+}
