@@ -32,7 +32,7 @@ func forbidden(from, to string) string {
 	case samePart, within(from, "cmd", "compare", "integration", "internal/lab"):
 		return ""
 	case within(from, "internal/sink") && within(to, "internal/objects"),
-		within(from, "internal/sink/backup") && within(to, "internal/archive", "internal/change", "proto/pb"):
+		within(from, "internal/sink/backup") && within(to, "internal/archive", "internal/change"):
 		return "" // These are places and formats to write to, and know nothing of a cluster.
 	case within(from, "internal/sink", "examples") && !within(to, "client"):
 		return "sinks and examples are ordinary consumers: add what they need to client/"

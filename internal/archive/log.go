@@ -23,6 +23,14 @@ const segmentsPerGroup = 1000
 // maxTrail is how far one partition may be behind another before it counts as stopped.
 const maxTrail = time.Minute
 
+// The sink uses these names, since package pb would also give it the cluster's internal calls.
+type (
+	// A Segment is one commit of a log.
+	Segment = pb.ArchiveSegment
+	// Changes describe one of a segment's data files.
+	Changes = pb.ArchiveChanges
+)
+
 // A Slot is one partition of one log.
 type Slot struct {
 	Log       string

@@ -21,7 +21,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
-	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // maxUploads bounds the full data files that are in memory.
@@ -69,7 +68,7 @@ type writer struct {
 
 	open      *archive.Builder
 	scratch   change.Block
-	files     []*pb.ArchiveChanges // Each is filled in by its upload.
+	files     []*archive.Changes // Each is filled in by its upload.
 	uploads   errgroup.Group
 	uploading context.Context
 	abandon   context.CancelFunc
@@ -130,7 +129,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 
 // upload blocks while maxUploads are under way. Flush returns its error.
 func (w *writer) upload() {
-	full, file := w.open, &pb.ArchiveChanges{}
+	full, file := w.open, &archive.Changes{}
 	w.open, w.files = &archive.Builder{}, append(w.files, file)
 	w.uploads.Go(func() error {
 		written, err := w.to.WriteChanges(w.uploading, w.slot, w.number, full)
@@ -165,7 +164,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err != nil {
 		return err
 	}
-	if err := w.to.WriteSegment(ctx, w.slot, w.number, &pb.ArchiveSegment{
+	if err := w.to.WriteSegment(ctx, w.slot, w.number, &archive.Segment{
 		Cluster: cluster, Partition: w.slot.Partition, Partitions: w.session.Partition.Of,
 		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress,
 	}); err != nil {
