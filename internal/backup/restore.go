@@ -116,7 +116,9 @@ func (r *restore) begin(ctx context.Context, o RestoreOptions) (err error) {
 		backup, at = timestamp.TS(begun.Parent.Ts), timestamp.TS(begun.At)
 		r.log.Info("resuming the restore that this cluster has begun")
 	}
-	if r.plan, err = r.from.Plan(ctx, *cmp.Or(o.Backup, &backup), *cmp.Or(o.At, &at)); err != nil {
+	if r.plan, err = r.from.Plan(ctx, *cmp.Or(o.Backup, &backup), *cmp.Or(o.At, &at)); err != nil && now.Restore.Unfinished() {
+		return fmt.Errorf("%w. This cluster can only finish the restore that it has begun: to restore anything else, start again from empty directories", err)
+	} else if err != nil {
 		return err
 	}
 	if ahead := r.plan.At.Sub(timestamp.TS(now.Origin.Ts)); ahead > maxClockWait {
