@@ -56,7 +56,7 @@ A fifth of the CPU goes to growing buffers, half of that for the engine's groups
 **The command replays the log.** A file in commit order has a few changes for each of very many ranges, so if the stores read the log, each of 400 would read all of it.
 The command sorts 256 MiB at a time instead. To go beyond one machine, give each of several workers some of the files. The format allows that.
 
-**The cluster is closed at control,** which refuses clients their timestamps and capture its lease. The check that it is empty comes first, so a wrong `--control` never closes a cluster in use.
+**The cluster is closed at control,** which refuses clients their timestamps and capture its lease, and [at the stores](bugs/a-reader-saw-half-a-restore.md). The check that it is empty comes first, so a wrong `--control` never closes a cluster in use.
 A commit that slips in between is found by the final count, which covers every version from 0 to now. That count also lets a resumed restore skip the spans that are right already.
 
 **The parent's timelines are put before the cluster's own** (`Chain.Inherit`), so its positions get the usual checks. Those after the backup are known only from the log's positions, and count as settled only as far as all partitions followed them.

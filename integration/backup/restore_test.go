@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"context"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -53,4 +55,32 @@ func TestAMonthOldBackupIsRestoredOnceAndBackedUpAgainAtOnce(t *testing.T) {
 		overtaken.fails(1, "another command has finished")
 	}
 	r.wantRows(r.now(), map[string]string{"a": "1", "b": "2"})
+}
+
+// The reader has its timestamp and its routes before the restore begins, so only the stores can refuse it.
+func TestAnEarlierTransactionCannotReadHalfARestore(t *testing.T) {
+	t.Parallel()
+	s, r, dir := start(t, cluster.Config{}), start(t, cluster.Config{}), t.TempDir()
+	s.begin("kv", "put", "a", "replaced").succeeds()
+	s.begin("backup", "--to", dir).succeeds()
+	s.begin("kv", "put", "a", "latest").succeeds()
+	s.logUpToNow("log", dir).succeeds()
+	s.Stop()
+	file := glob(t, dir, "log/*/*/*-*")[0]
+	sound, err := os.ReadFile(file)
+	must(t, err, os.WriteFile(file, make([]byte, len(sound)), 0o600))
+
+	reader, err := r.db().Begin()
+	must(t, err)
+	_, err = reader.BatchGet(t.Context(), [][]byte{[]byte("b")})
+	must(t, err)
+	r.begin("restore", "--from", dir).fails(1, "is damaged")
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if got, err := reader.Get(brief, []byte("a")); err == nil {
+		t.Errorf("amid the restore, the reader gets %q", got.Value)
+	}
+	must(t, os.WriteFile(file, sound, 0o600))
+	r.begin("restore", "--from", dir).succeeds()
+	r.wantRows(r.now(), map[string]string{"a": "latest"})
 }

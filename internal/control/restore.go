@@ -44,7 +44,7 @@ func (s backupService) BeginRestore(ctx context.Context, req *pb.RestoreRecord) 
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return s.updateRestore(ctx, func(r *pb.RestoreRecord) error {
+	begun, err = s.updateRestore(ctx, func(r *pb.RestoreRecord) error {
 		switch {
 		case r.Parent == nil:
 			r.Cluster, r.Parent, r.At, r.Plan = req.Cluster, proto.CloneOf(req.Parent), req.At, req.Plan
@@ -58,6 +58,19 @@ func (s backupService) BeginRestore(ctx context.Context, req *pb.RestoreRecord) 
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return begun, unavailable(s.closeStores(ctx, req.Parent.Cluster))
+}
+
+// closeStores is for the clients that have a timestamp and routes already, and so need not ask control. It also aborts their transactions.
+func (s backupService) closeStores(ctx context.Context, parent uint64) error {
+	current := s.timeline()
+	if lineage := s.oracle.Lineage(); lineage.GetFilling() || lineage.DescendsFrom(parent) {
+		return nil
+	}
+	return s.oracle.Declare(ctx, oracle.Break{Timeline: current, Fill: true})
 }
 
 // prepareRestore changes nothing in a cluster that is in use. A commit that slips in after it is found by the final count.

@@ -3,6 +3,9 @@ package store
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/rangefeed/rangefeed/internal/store/bulk"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -10,8 +13,23 @@ import (
 func (s *store) newBulkServer() *bulk.Server {
 	return bulk.NewServer(bulk.Config{
 		Check: func(t *pb.StreamTarget) error { return t.Check(s.cluster, s.id, s.link.Timeline) },
-		Read:  s.history.Read, Submit: s.Submit, Restoring: s.link.Restoring,
+		Read:  s.history.Read, Submit: s.Submit, Restoring: s.closedForRestore,
 	})
+}
+
+// Restoring implements tikv.Store.
+func (s *store) Restoring() bool {
+	view, _ := s.link.View()
+	return view.Lineage.GetFilling()
+}
+
+// closedForRestore admits a load only once this store refuses its clients.
+func (s *store) closedForRestore(ctx context.Context) (bool, error) {
+	restoring, err := s.link.Restoring(ctx)
+	if restoring && !s.Restoring() {
+		return false, status.Error(codes.Unavailable, "it has yet to hear of the restore")
+	}
+	return restoring, err
 }
 
 // bulkService passes the calls of backups and restores to whichever store is running.

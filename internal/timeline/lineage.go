@@ -57,7 +57,12 @@ func (l Lineage) Descend(parent *pb.Ancestor, id uint64) Lineage {
 // Lose returns the lineage with one more loss, and without those that no feed can reach any longer.
 func (l Lineage) Lose(loss *pb.Loss, horizon timestamp.TS) Lineage {
 	losses := append(l.Unaccepted(horizon, timestamp.Max, nil), loss)
-	return Lineage{&pb.Lineage{ClusterId: l.GetClusterId(), Ancestors: l.GetAncestors(), Losses: losses}}
+	return Lineage{&pb.Lineage{ClusterId: l.GetClusterId(), Ancestors: l.GetAncestors(), Losses: losses, Filling: l.GetFilling()}}
+}
+
+// Fill returns the lineage of a cluster that a restore has begun to fill. Descend ends that.
+func (l Lineage) Fill() Lineage {
+	return Lineage{&pb.Lineage{ClusterId: l.GetClusterId(), Ancestors: l.GetAncestors(), Losses: l.GetLosses(), Filling: true}}
 }
 
 // LossID names a loss after the timeline that begins with it.

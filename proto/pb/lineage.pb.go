@@ -31,7 +31,9 @@ type Lineage struct {
 	// Oldest first. The last is the parent.
 	Ancestors []*Ancestor `protobuf:"bytes,2,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// Oldest first. Those below the horizon may have been dropped.
-	Losses        []*Loss `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	Losses []*Loss `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	// A restore is filling the cluster, so its stores refuse all clients. That ends when the cluster gets its parent.
+	Filling       bool `protobuf:"varint,4,opt,name=filling,proto3" json:"filling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *Lineage) GetLosses() []*Loss {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *Lineage) GetFilling() bool {
+	if x != nil {
+		return x.Filling
+	}
+	return false
 }
 
 // An Ancestor is a cluster from which the next in the lineage was restored.
@@ -226,12 +235,13 @@ var File_lineage_proto protoreflect.FileDescriptor
 
 const file_lineage_proto_rawDesc = "" +
 	"\n" +
-	"\rlineage.proto\x12\frangefeed.v1\"\x8a\x01\n" +
+	"\rlineage.proto\x12\frangefeed.v1\"\xa4\x01\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x124\n" +
 	"\tancestors\x18\x02 \x03(\v2\x16.rangefeed.v1.AncestorR\tancestors\x12*\n" +
-	"\x06losses\x18\x03 \x03(\v2\x12.rangefeed.v1.LossR\x06losses\"f\n" +
+	"\x06losses\x18\x03 \x03(\v2\x12.rangefeed.v1.LossR\x06losses\x12\x18\n" +
+	"\afilling\x18\x04 \x01(\bR\afilling\"f\n" +
 	"\bAncestor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x16\n" +

@@ -25,6 +25,8 @@ type Break struct {
 	LostFrom timestamp.TS
 	// Inherited, if set, are the timelines of a parent whose history up to LostFrom has been loaded into this cluster.
 	Inherited timeline.Chain
+	// Fill closes the stores to clients, until a later break gives the cluster a parent.
+	Fill bool
 }
 
 var errTimelineEnded = errors.New("a new timeline has begun meanwhile: try again")
@@ -51,6 +53,9 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 			return errTimelineEnded
 		}
 		end = timestamp.TS(r.Mark)
+		if b.Fill {
+			lineage = lineage.Fill()
+		}
 		if b.Inherited != nil {
 			timelines = timelines.Inherit(b.Inherited, b.LostFrom, timelines.NextID(end, ^random))
 		}
