@@ -1,0 +1,42 @@
+package commitmodel
+
+// A World bounds a search. Each part, timestamp or fault multiplies its states several times.
+type World struct {
+	// Parts is how many ranges the transaction writes to, from 1 to 3. They are named A, B and C.
+	Parts int
+	// Fenced is how many of those ranges, from A on, receive fences. The others serve no reads,
+	// and have no watermark until their part has ended, which keeps a world small.
+	Fenced int
+	// Timestamps is how many timestamps each epoch of the oracle can hand out.
+	Timestamps uint8
+	Faults
+
+	// CutOff lets a store that has lost its session stay without one for ever.
+	CutOff bool
+	// Blind says that the transaction has read nothing, so that newer versions do not conflict with it.
+	Blind bool
+	// RivalKeys is how many of the anchors, from A on, a two-phase transaction also writes.
+	RivalKeys int
+	Lie       Lie
+}
+
+// Faults says how often each fault may happen in one run.
+type Faults struct {
+	Elections   uint8 // A range's other store becomes its leader.
+	Breaks      uint8 // A session breaks.
+	Freezes     uint8 // A range seals its part for a merge or a transfer.
+	Collections uint8 // Garbage is collected up to the checkpoint.
+	Failover    bool  // The oracle is replaced.
+	Split       bool  // A range splits between its part's two locks, and may merge again.
+}
+
+// A Lie is a way in which the transaction's client departs from the protocol.
+type Lie uint8
+
+const (
+	Honest Lie = iota
+	// DifferentLists has part A list only itself, while the other parts list every anchor.
+	DifferentLists
+	// ForgedCommit lets the client commit the last anchor in two phases, with the transaction's own start.
+	ForgedCommit
+)
