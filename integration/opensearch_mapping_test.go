@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // These are stories of TestOpenSearch.
@@ -73,6 +74,38 @@ func usersTemplate(t *testing.T, o openSearchSystem) {
 	must(t, h.apply(10, put(10, "a", `{"lat":36.7378123,"city":"Los Banos","n":1,"raw":{"id":9007199254740993},"lines":[{"id":9007199254740993}]}`)))
 	must(t, h.apply(20, put(20, "b", `{"n":1.5}`)))
 	o.expectCounts(t, "chosen", map[string]int{"value.lat:>36": 1, "value.city:Los": 0, `value.city:"Los Banos"`: 1, "value.n:>1": 1})
+}
+
+// A double takes 2^53 + 1 for 2^53, and 2^64 - 1 for 2^64 - 2. A field's first document must not slip into one.
+func firstLargeIntegers(t *testing.T, o openSearchSystem) {
+	for name, mappings := range map[string]string{
+		"ids_by_path":   `"dynamic_templates":[{"places":{"path_match":"value.*place","mapping":{"type":"geo_point"}}}]`,
+		"ids_by_name":   `"dynamic_templates":[{"counts":{"match":"*","unmatch":"*id","match_mapping_type":"long","mapping":{"type":"integer"}}}]`,
+		"ids_by_regex":  `"dynamic_templates":[{"ids":{"match_pattern":"regex","match":"(.*_)?id","mapping":{"type":"keyword"}}}]`,
+		"ids_in_strict": `"dynamic":"strict","properties":{"value":{"type":"object","dynamic":"true"}}`,
+	} {
+		must(t, o.call("PUT", "/_index_template/"+name, []byte(`{"index_patterns":["`+name+`-storage"],"template":{"mappings":{`+mappings+`}}}`), nil))
+		h := takeOver(t, o.destination(t, name), "only")
+		must(t, h.apply(10, put(10, "a", `{"id":9007199254740993}`), put(10, "b", `{"id":9007199254740992}`)))
+		o.expectCounts(t, name, map[string]int{"value.id:9007199254740993": 1, "value.id:>9007199254740992": 1})
+	}
+	must(t, takeOver(t, o.destination(t, "ids_by_regex"), "next").apply(20, put(20, "c", `{"id":"A1"}`))) // The user's keyword has won.
+
+	h := takeOver(t, o.destination(t, "ids"), "only")
+	h.setAside = true
+	must(t, h.apply(10, put(10, "a", `{"ref":7}`), put(10, "b", `{"ref":"9007199254740993"}`), put(10, "c", `{"hash":18446744073709551615}`), put(10, "d", `{"wei":100000000000000000000}`)))
+	o.expectCounts(t, "ids", map[string]int{
+		"value.ref:7": 1, "value.ref:9007199254740993": 1, "value.ref:9007199254740992": 0, "value.hash:18446744073709551614": 0, "value.wei:>1": 1, "*:*": 3,
+	})
+}
+
+func largeIDAfterASmallOne(t *testing.T, o openSearchSystem) {
+	if knownbug.Expected(t, "The OpenSearch sink refuses an id above 2^53 in a field whose first number was small", "value.parent is a double") {
+		return
+	}
+	h := takeOver(t, o.destination(t, "replies"), "only")
+	must(t, h.apply(10, put(10, "a", `{"parent":0}`)), h.apply(20, put(20, "b", `{"parent":1798761600123456789}`)))
+	o.expectCounts(t, "replies", map[string]int{"value.parent:1798761600123456789": 1, "value.parent:1798761600123456788": 0})
 }
 
 func guessedNumbers(t *testing.T, o openSearchSystem) {

@@ -261,6 +261,8 @@ func TestOpenSearch(t *testing.T) {
 		"SearchesOfValuesDoNotDependOnWhichCameFirst":       searchesOfValues,
 		"BulksThatRaceForAMappingLoseNoDocument":            racingBulks,
 		"UsersTemplateChoosesTypesFirst":                    usersTemplate,
+		"FirstLargeIntegerOfAFieldIsNeverRounded":           firstLargeIntegers,
+		"LargeIDFollowsASmallOne":                           largeIDAfterASmallOne,
 		"IndexWithGuessedNumbersIsNeverSilentlyWrong":       guessedNumbers,
 		"BulksShrinkToALimitOnRequests":                     limitOnRequests,
 		"WidestTableLoads":                                  widestTable,

@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,6 +42,9 @@ type mapping struct {
 	} `json:"_meta"`
 	Source    object   `json:"_source"`
 	Templates []object `json:"dynamic_templates"`
+	// With either of these, OpenSearch may take a string of digits for something other than text.
+	DetectsNumbers bool     `json:"numeric_detection"`
+	DateFormats    []string `json:"dynamic_date_formats"`
 
 	// inValue has "value" and each field below it, by its path.
 	inValue map[string]field
@@ -63,9 +67,9 @@ func (f field) isMarked() bool { return f.Meta["rangefeed"] == exactMark["rangef
 
 func (f field) isNarrow() bool { return f.Type == "long" || f.Type == "float" }
 
-// takesNewFields reports whether OpenSearch maps what it finds in this object.
-func (f field) takesNewFields() bool {
-	return slices.Contains([]string{"", "object", "nested"}, f.Type) && (f.Enabled == nil || *f.Enabled) && (f.Dynamic == "" || f.Dynamic == "true")
+// isIndexedObject reports whether OpenSearch looks at the fields inside this one.
+func (f field) isIndexedObject() bool {
+	return slices.Contains([]string{"", "object", "nested"}, f.Type) && (f.Enabled == nil || *f.Enabled)
 }
 
 func (d *Destination) readMapping(ctx context.Context, t *tables.Table) (mapping, error) {
@@ -99,12 +103,18 @@ func (m mapping) wouldGuess(path string) bool {
 	if _, mapped := m.inValue[path]; mapped {
 		return false
 	}
+	dynamic := cmp.Or(m.Dynamic, "true") // The innermost setting counts.
 	for i := range path {
-		if path[i] == '.' && !m.inValue[path[:i]].takesNewFields() {
+		if path[i] != '.' {
+			continue
+		}
+		parent := m.inValue[path[:i]]
+		if !parent.isIndexedObject() {
 			return false
 		}
+		dynamic = cmp.Or(parent.Dynamic, dynamic)
 	}
-	return m.takesNewFields()
+	return m.isIndexedObject() && dynamic == "true"
 }
 
 // define returns an update of the mapping that gives these paths their definitions.
@@ -179,17 +189,4 @@ func (d *Destination) mapValues(ctx context.Context, t *tables.Table, state inde
 		return m, fmt.Errorf("map the numbers in the values of %s: %w", t.Index, err)
 	}
 	return d.readMapping(ctx, t)
-}
-
-// userMapsIntegers reports whether a dynamic template of the user's may choose the type of a new whole number.
-func (m mapping) userMapsIntegers() bool {
-	for _, template := range m.Templates {
-		for name, rule := range template {
-			rule, _ := rule.(object)
-			if kind := rule["match_mapping_type"]; name != numbersTemplate && (kind == nil || kind == "*" || kind == "long") {
-				return true
-			}
-		}
-	}
-	return false
 }

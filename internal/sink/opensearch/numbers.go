@@ -137,8 +137,30 @@ func (w *writer) checkStoredNumbers(ctx context.Context) error {
 	return nil
 }
 
-// mapLargeIntegers makes a long of each new field for which these changes have a whole number beyond a double's
-// precision. OpenSearch itself refuses fractions there. If the field has become a double meanwhile, the writer learns that.
+// fieldForInteger returns the definition of a new field whose first content is this whole number, or nil if OpenSearch may choose it.
+func (m mapping) fieldForInteger(path, digits string, quoted bool) object {
+	n, err := strconv.ParseInt(digits, 10, 64)
+	isLong := err == nil
+	switch {
+	case -maxExactInteger <= n && n <= maxExactInteger: // It is zero if this is no number, and at a limit if it is too large.
+		return nil
+	case quoted && !m.DetectsNumbers:
+		if m.DateFormats != nil || m.userMaps(path, "string") {
+			return nil
+		}
+		return fieldMapping(tables.Type{Kind: tables.TextKind})
+	case m.userMaps(path, "long"):
+		return nil
+	case !isLong:
+		return object{"type": "double", "meta": exactMark} // The document is then refused if that rounds it.
+	case quoted:
+		return object{"type": "long", "meta": exactMark}
+	}
+	return object{"type": "long", "coerce": false} // OpenSearch itself refuses fractions there.
+}
+
+// mapLargeIntegers maps each new field for which these changes have a whole number beyond a double's precision. Otherwise this
+// document, or one that races with it, could make it a double after checkExact has passed. If it is a double already, the writer learns that.
 func (w *writer) mapLargeIntegers(ctx context.Context, changes []client.Change) error {
 	fresh := map[*tables.Table]bool{}
 	for _, c := range changes {
@@ -146,20 +168,20 @@ func (w *writer) mapLargeIntegers(ctx context.Context, changes []client.Change) 
 			continue
 		}
 		t := w.d.set.Lookup(c.Key)
-		m, longs, unmapped := w.encoder.mappings[t.Name], map[string]object{}, false
+		m, fields, unmapped := w.encoder.mappings[t.Name], map[string]object{}, false
 		eachScalar(t, c.Value, func(path, text string, quoted bool) {
 			if len(text) <= maxExactDigits || strings.Trim(text, "-0123456789") != "" || !m.wouldGuess(path) {
 				return
 			}
-			n, err := strconv.ParseInt(text, 10, 64)
-			if unmapped = true; err == nil && !quoted && (n > maxExactInteger || n < -maxExactInteger) && !m.userMapsIntegers() {
-				longs[path] = object{"type": "long", "coerce": false}
+			unmapped = true
+			if definition := m.fieldForInteger(path, text, quoted); definition != nil {
+				fields[path] = definition
 			}
 		})
-		if len(longs) == 0 && (!unmapped || fresh[t]) {
+		if len(fields) == 0 && (!unmapped || fresh[t]) {
 			continue
 		}
-		m, err := w.d.addFields(ctx, t, m, longs)
+		m, err := w.d.addFields(ctx, t, m, fields)
 		if err != nil {
 			return err
 		}
