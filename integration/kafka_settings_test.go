@@ -99,11 +99,26 @@ func TestKafkaSinkUnderTheBrokersSettings(t *testing.T) {
 		run(t, "stock").expectExit(t, 1, "give it the rights Describe and DescribeConfigs")
 	})
 
-	k.AddBroker(2)
-	k.AddBroker(3)
+	second := k.AddBroker(2)
+	third := k.AddBroker(3)
 	eventually(t, "the brokers have joined", func() error {
 		brokers, err := admin.ListBrokers(t.Context())
 		return errors.Join(err, atLeast(len(brokers), 3))
+	})
+
+	t.Run("ThreeBrokersMayHideTheirTransactionLogButNotShowThatItHasOneReplica", func(t *testing.T) {
+		run(t, "stock").expectExit(t, 1, "give it the rights Describe and DescribeConfigs")
+		_, err := admin.CreateACLs(t.Context(), hidden.Operations(kadm.OpDescribe))
+		must(t, err)
+		eventually(t, "every broker hides the log", func() error {
+			for _, broker := range []*outside.Kafka{k.Kafka, second, third} {
+				if found, err := (kafkaSystem{Kafka: broker}).admin(t).Metadata(t.Context(), "__transaction_state"); err == nil && found.Topics.Error() == nil {
+					return errors.New("it is shown")
+				}
+			}
+			return nil
+		})
+		loads(t, "stock")
 	})
 
 	t.Run("ThreeBrokersGetReplicatedTopicsEvenUnderAPolicy", func(t *testing.T) {
@@ -114,5 +129,10 @@ func TestKafkaSinkUnderTheBrokersSettings(t *testing.T) {
 			topics.EachPartition(func(p kadm.PartitionDetail) { must(t, atLeast(len(p.Replicas), 3)) })
 		}
 		run(t, "hosted_wide", "--topic-partitions=9").expectExit(t, 1, "your plan allows 8 partitions")
+	})
+
+	t.Run("ReplicatedTopicsAreWrittenWithOneBrokerDown", func(t *testing.T) {
+		third.Crash()
+		loads(t, "plain")
 	})
 }

@@ -14,7 +14,7 @@ We had shown that no sink can notice these, and wrongly concluded that they had 
 | Check only the tables' topics | The first case needs only the loss of markers, and of the decision in `__transaction_state` |
 | Alter the topics' settings unasked | `__transaction_state` serves every producer in the cluster, and a higher `min.insync.replicas` changes when a topic is available |
 | **Refuse, and print the command** | Chosen. It costs a person with one broker one command |
-| Always refuse if `__transaction_state` is hidden | That would shut out hosted services. We refuse only with under three brokers, where Kafka's default of three replicas cannot be in force |
+| Always refuse if `__transaction_state` is hidden | That would shut out hosted services. We refuse only with under three brokers, where Kafka's default of three replicas cannot be in force, or if only the settings are hidden and the topic is seen to have fewer. The first version trusted even that |
 
 The checks for lost records all stay. They still catch restored disks, and they are all that `--allow-lossy-topics` has.
 

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,6 +85,8 @@ type survey struct {
 	lossy map[string][]string
 	// brokers is the least number that the cluster can have.
 	brokers int
+	// replicas has the fewest of any partition, for each topic that the brokers have described.
+	replicas map[string]int
 }
 
 func (s *survey) add(ctx context.Context, admin *kadm.Client, names ...string) error {
@@ -91,16 +94,18 @@ func (s *survey) add(ctx context.Context, admin *kadm.Client, names ...string) e
 	if err := errors.Join(err, found.Topics.Error()); err != nil {
 		return fmt.Errorf("describe %s: %w", strings.Join(names, ", "), err)
 	}
+	for _, name := range names {
+		s.replicas[name] = math.MaxInt
+		for _, p := range found.Topics[name].Partitions {
+			s.replicas[name], s.brokers = min(s.replicas[name], len(p.Replicas)), max(s.brokers, len(found.Brokers), len(p.Replicas))
+		}
+	}
 	all, err := readSettings(ctx, admin, names...)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		replicas := math.MaxInt
-		for _, p := range found.Topics[name].Partitions {
-			replicas, s.brokers = min(replicas, len(p.Replicas)), max(s.brokers, len(found.Brokers), len(p.Replicas))
-		}
-		if cure := all[name].cure(replicas).String(); cure != "" {
+		if cure := all[name].cure(s.replicas[name]).String(); cure != "" {
 			s.lossy[cure] = append(s.lossy[cure], name)
 		}
 	}
@@ -112,7 +117,7 @@ func (w *writer) checkDurability(ctx context.Context, admin *kadm.Client, names 
 	if w.durabilityChecked = time.Now(); w.cfg.AllowLossyTopics {
 		return nil
 	}
-	s := survey{lossy: map[string][]string{}}
+	s := survey{lossy: map[string][]string{}, replicas: map[string]int{}}
 	names = slices.Concat(slices.Sorted(maps.Keys(w.byName)), []string{w.progressTopic(w.session.Partition.Index)}, names)
 	if err := s.add(ctx, admin, names...); err != nil {
 		return err
@@ -123,9 +128,10 @@ func (w *writer) checkDurability(ctx context.Context, admin *kadm.Client, names 
 	}
 	err := s.add(ctx, admin, transactionLog)
 	switch hidden := errors.Is(err, kerr.TopicAuthorizationFailed) || errors.Is(err, kerr.UnknownTopicOrPartition); {
-	case hidden && s.brokers >= safeReplicas: // Hosted services hide it. With so many brokers, Kafka's own defaults for it are safe.
+	// Hosted services hide it. With so many brokers Kafka's own defaults for it are safe, unless its replicas show that it lacks them.
+	case hidden && cmp.Or(s.replicas[transactionLog], s.brokers) >= safeReplicas:
 	case hidden:
-		return fmt.Errorf("%w; with under three brokers the sink must see that this topic has %s=1, so give it the rights Describe and DescribeConfigs there, "+
+		return fmt.Errorf("%w; with under three replicas the sink must see that this topic has %s=1, so give it the rights Describe and DescribeConfigs there, "+
 			"or check that yourself and give --allow-lossy-topics", err, flushSetting)
 	case err != nil:
 		return err
