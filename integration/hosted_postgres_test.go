@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,14 +66,54 @@ func TestHostedPostgres(t *testing.T) {
 		sameRows(t, tableRows(t, conn, "stuck"), want)
 	})
 
-	t.Run("DateInTheYearZero", func(t *testing.T) {
+	typed := func(t *testing.T, name, query, columns string, flags ...string) *process {
 		file := filepath.Join(t.TempDir(), "tables.yaml")
-		must(t, os.WriteFile(file, []byte(`tables: {days: {prefix: days/, columns: {day: date}}}`), 0o600))
+		must(t, os.WriteFile(file, fmt.Appendf(nil, `tables: {%s: {prefix: %[1]s/, columns: {%s}}}`, name, columns), 0o600))
+		return sink(t, name, query, append(flags, "--tables", file, "--until", l.now(t).String())...)
+	}
+	expectCount := func(t *testing.T, from string, want int) {
+		var got int
+		if must(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM `+from).Scan(&got)); got != want {
+			t.Errorf("%s has %d rows, want %d", from, got, want)
+		}
+	}
+
+	t.Run("NewColumnTakesLongerThanTheStatementTimeoutButWaitsNoLongerForALock", func(t *testing.T) {
+		must(t, l.commit(t.Context(), map[string]string{"grown/1": `{"a":1,"b":2}`, "grown/2": `{"a":1,"b":2}`}))
+		typed(t, "grown", "", "a: bigint").expectExit(t, 0, "")
+		exec(t, `CREATE TRIGGER slow AFTER UPDATE ON grown FOR EACH ROW EXECUTE FUNCTION slow(0.6)`)
+		exec(t, `BEGIN; SELECT FROM grown`)
+		s := typed(t, "grown", "?statement_timeout=1000", "a: bigint, b: bigint")
+		l.expectStatus(t, `lock timeout`)
+		exec(t, `COMMIT`)
+		s.expectExit(t, 0, "")
+		expectCount(t, `grown WHERE b = 2`, 2)
+	})
+
+	t.Run("RowThatIsTooWideFitsOnceColumnsAreDropped", func(t *testing.T) {
+		const kept = 150
+		var columns, fields, drops []string
+		for i := range 200 {
+			columns, fields = append(columns, fmt.Sprintf("c%d: text", i)), append(fields, fmt.Sprintf(`"c%d":"Los Banos, California X"`, i))
+			drops = append(drops, fmt.Sprint("--drop=wide.c", i))
+		}
+		write := func(version string) {
+			must(t, l.commit(t.Context(), map[string]string{"wide/1": "{" + strings.ReplaceAll(strings.Join(fields, ","), "X", version) + "}"}))
+		}
+		write("1")
+		typed(t, "wide", "", strings.Join(columns, ", "), "--history").expectExit(t, 0, "")
+		write("2")
+		typed(t, "wide", "", strings.Join(columns, ", "), "--history").expectExit(t, 1, "give --drop TABLE.COLUMN for each")
+		typed(t, "wide", "", strings.Join(columns[:kept], ", "), append(drops[kept:], "--history")...).expectExit(t, 0, "")
+		expectCount(t, `wide_changes WHERE c0 LIKE '%2' AND before_c0 LIKE '%1'`, 1)
+	})
+
+	t.Run("DateInTheYearZero", func(t *testing.T) {
 		for i, day := range []string{"0000-01-01", "0000-02-29", "0000-12-31", "0001-01-01"} {
 			must(t, l.commit(t.Context(), map[string]string{fmt.Sprint("days/", i): `{"day":"` + day + `"}`}))
 		}
 		for range 2 { // The second start checks what the first has written.
-			sink(t, "days", "", "--tables", file, "--until", l.now(t).String()).expectExit(t, 0, "")
+			typed(t, "days", "", "day: date").expectExit(t, 0, "")
 		}
 		var got string
 		must(t, conn.QueryRow(t.Context(), `SELECT string_agg(day::text, ', ' ORDER BY day) FROM days`).Scan(&got))
@@ -92,8 +133,12 @@ func TestHostedPostgres(t *testing.T) {
 			p.RestartWithTLS(t, filepath.Join(dir, "server"))
 		}
 		renew()
+		conn = p.connect(t)
 		s := sink(t, "renewed", "?sslmode=verify-full&sslrootcert="+trusted, "--prefix", "renewed/")
 		l.waitForAck(t, "renewed", l.now(t).Add(time.Second), s)
+		must(t, os.Truncate(trusted, 100)) // As a file is while it is being written.
+		exec(t, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'rangefeed sink'`)
+		l.expectStatus(t, `renewed.*unable to add CA`)
 		renew()
 		want := map[string]string{"renewed/a": "1"}
 		must(t, l.commit(t.Context(), want))

@@ -19,7 +19,10 @@ the size doubles again only after 20 times what the failure cost, and at least 3
 | Only halve, also for Kafka | A second of the feed is 30 MB or more. At 250 kB/s that takes three or four timeouts to fit, and the default timeout is 5 minutes. So a destination that knows its timeout starts at 256 KiB |
 | Grow sixteenfold after a quick commit | It was the first draft. A quota lets a burst through, so the first commits are quick, and the next would overshoot |
 | Make a dead letter of a record that is too slow | A lock that somebody holds would turn sound rows into dead letters |
-| Turn `statement_timeout` off | It is the operator's guard against long writes. We lift it only for the two jobs that read whole tables |
+| Turn `statement_timeout` off | It is the operator's guard against long writes. We lift it only for the jobs that cover whole tables |
+
+**A new column in PostgreSQL** was at first left under the timeout. With a trigger of 10 ms a row and a timeout of 2 s, the fill of 400 rows failed for ever, and locked readers out at each try.
+Smaller statements would not shorten that one transaction, and its sums cannot be split. So it runs without the timeout, which becomes its `lock_timeout` if there is none, since readers queue behind its waits.
 
 **Parquet on a slow link** needed no smaller files. The only limit was our own deadline of ten minutes for a transfer, so that is gone, and a transfer ends only if it stalls.
 
