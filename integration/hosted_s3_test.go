@@ -10,6 +10,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,7 +23,7 @@ func TestHostedS3(t *testing.T) {
 	t.Parallel()
 	s, l := startS3(t), startLab(t)
 	// under returns a function that runs a sink up to the present. The rule returns the status and code of a refusal, or zero.
-	under := func(t *testing.T, name string, rule func(*http.Request) (int, string)) func() *process {
+	under := func(t *testing.T, name string, rule func(*http.Request) (int, string)) func(keys ...string) *process {
 		service := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.Addr})
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			status, code := rule(r)
@@ -33,8 +36,12 @@ func TestHostedS3(t *testing.T) {
 			fmt.Fprintf(w, "<Error><Code>%s</Code><Message>%[1]s</Message></Error>", code)
 		}))
 		t.Cleanup(proxy.Close)
-		return func() *process {
-			return l.startSink(t, s, name, "--s3-endpoint", proxy.URL, "--until", l.now(t).String())
+		return func(keys ...string) *process {
+			if keys == nil {
+				keys = []string{"--prefix", name + "/"}
+			}
+			flags := []string{"--name", name, "--interval", "50ms", "--capture", l.CaptureAddrs()[0], "--s3-endpoint", proxy.URL, "--until", l.now(t).String()}
+			return l.rangefeed(t, overriding(slices.Concat([]string{"sink"}, s.flags(name), keys), flags)...)
 		}
 	}
 	write := func(t *testing.T, key string, bytes int) {
@@ -77,6 +84,28 @@ func TestHostedS3(t *testing.T) {
 		expectAll(t, "aged")
 		archived.Store(".json")
 		run().expectExit(t, 1, ".json: the object has been archived")
+	})
+
+	t.Run("ArchivedManifestHoldsUpANewColumnButNotANewTable", func(t *testing.T) {
+		var archived atomic.Bool
+		run := under(t, "grown", func(r *http.Request) (int, string) {
+			if archived.Load() && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/manifests/") && strings.HasSuffix(r.URL.Path, "00001.json") {
+				return http.StatusForbidden, "InvalidObjectState"
+			}
+			return 0, ""
+		})
+		with := func(tables string) *process {
+			file := filepath.Join(t.TempDir(), "tables.yaml")
+			must(t, os.WriteFile(file, []byte("tables: {"+tables+"}"), 0o600))
+			return run("--tables", file)
+		}
+		const loads, bids = `loads: {prefix: grown/load/}`, `bids: {prefix: grown/bid/, columns: {n: bigint}}`
+		must(t, l.commit(t.Context(), map[string]string{"grown/load/1": `{"n":1}`, "grown/bid/1": `{"n":2}`}))
+		with(loads).expectExit(t, 0, "")
+		archived.Store(true)
+		with(loads+", "+bids).expectExit(t, 0, "tables=bids")
+		with(`loads: {prefix: grown/load/, columns: {n: bigint}}, `+bids).expectExit(t, 1, "00001.json: the object has been archived")
+		with(loads+", "+bids).expectExit(t, 0, "")
 	})
 
 	t.Run("DirectoryBucketIsRefused", func(t *testing.T) {
