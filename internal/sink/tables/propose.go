@@ -222,6 +222,9 @@ func (d *draft) columns(columns []Column, allowed func(name string) bool) []Colu
 	}
 	var walk func(s *shape, path []step, name string)
 	walk = func(s *shape, path []step, name string) {
+		if s.objects+s.arrays+s.scalars == 0 { // It is always null, so its type is unknown, and a Check would take its column for a misspelling.
+			return
+		}
 		if s.objects == 0 || s.arrays+s.scalars > 0 || s.isMap && len(path) > 0 {
 			if t := s.propose(name); len(path) > 0 || t.Kind != JSONKind {
 				add(cmp.Or(name, "content"), Column{Type: t, path: path})

@@ -186,6 +186,12 @@ func FuzzSampledRowsFitTheirProposal(f *testing.F) {
 	f.Fuzz(func(t *testing.T, prefix, key1, value1, key2, value2 string) {
 		file := Propose([]*Sample{sample(prefix, key1, value1, key2, value2)})
 		set := parse(t, string(file))
+		check := NewCheck(set)
+		check.Add([]byte(prefix+key1), []byte(value1))
+		check.Add([]byte(prefix+key2), []byte(value2))
+		if lines, ok := check.Report(); !ok {
+			t.Fatalf("the check says %q of\n%s", lines, file)
+		}
 		for key, value := range map[string]string{key1: value1, key2: value2} {
 			table := set.Lookup([]byte(prefix + key))
 			if string(table.Prefix) != prefix {
