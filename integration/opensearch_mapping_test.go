@@ -99,10 +99,12 @@ func firstLargeIntegers(t *testing.T, o openSearchSystem) {
 	})
 }
 
-func largeIDAfterASmallOne(t *testing.T, o openSearchSystem) {
+func TestOpenSearchTakesALargeIDAfterASmallOne(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, "The OpenSearch sink refuses an id above 2^53 in a field whose first number was small", "value.parent is a double") {
 		return
 	}
+	o := startOpenSearch(t)
 	h := takeOver(t, o.destination(t, "replies"), "only")
 	must(t, h.apply(10, put(10, "a", `{"parent":0}`)), h.apply(20, put(20, "b", `{"parent":1798761600123456789}`)))
 	o.expectCounts(t, "replies", map[string]int{"value.parent:1798761600123456789": 1, "value.parent:1798761600123456788": 0})

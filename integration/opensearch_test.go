@@ -262,7 +262,6 @@ func TestOpenSearch(t *testing.T) {
 		"BulksThatRaceForAMappingLoseNoDocument":            racingBulks,
 		"UsersTemplateChoosesTypesFirst":                    usersTemplate,
 		"FirstLargeIntegerOfAFieldIsNeverRounded":           firstLargeIntegers,
-		"LargeIDFollowsASmallOne":                           largeIDAfterASmallOne,
 		"IndexWithGuessedNumbersIsNeverSilentlyWrong":       guessedNumbers,
 		"BulksShrinkToALimitOnRequests":                     limitOnRequests,
 		"WidestTableLoads":                                  widestTable,
