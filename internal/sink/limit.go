@@ -60,8 +60,9 @@ func (e *LimitError) Unwrap() error { return e.Err }
 // A record that is too large by itself goes to s.Refuse. One that is too slow by itself ends the connection
 // with an error that names its key, and the sink tries again. Send is safe for concurrent use.
 func Send[T any](s Session, records []T, changeOf func(T) client.Change, send func([]T) error) error {
+	limit := s.requestLimit()
 	for len(records) > 0 {
-		count, size, allowed := 1, sizeOf(changeOf(records[0])), s.RequestBytes()
+		count, size, allowed := 1, sizeOf(changeOf(records[0])), limit.allowed()
 		for ; count < len(records); count++ {
 			next := size + sizeOf(changeOf(records[count]))
 			if allowed != 0 && next > allowed {
@@ -69,7 +70,7 @@ func Send[T any](s Session, records []T, changeOf func(T) client.Change, send fu
 			}
 			size = next
 		}
-		switch over, err := s.requestLimit().try(size, count > 1, func() error { return send(records[:count]) }); {
+		switch over, err := limit.try(size, count > 1, func() error { return send(records[:count]) }); {
 		case err != nil:
 			return err
 		case over == nil:
