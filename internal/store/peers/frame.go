@@ -63,15 +63,15 @@ type Message struct {
 	Entries                      []*raftpb.Entry
 }
 
-// ToRaft returns a message that points into m.
-func (m *Message) ToRaft() *raftpb.Message {
-	return &raftpb.Message{
+// ToRaft makes out a message of Raft's that points into m.
+func (m *Message) ToRaft(out *raftpb.Message) {
+	*out = raftpb.Message{
 		Type: &m.RaftType, To: &m.To, From: &m.From, Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index,
 		Commit: &m.Commit, RejectHint: &m.Hint, Reject: &m.Reject, Context: m.Context, Entries: m.Entries,
 	}
 }
 
-// LogEnd returns the end of the sender's log, for a request for a vote.
+// LogEnd returns the end of the sender's log for a request for a vote, and for an append the entry that it follows.
 func (m *Message) LogEnd() logstore.Position {
 	return logstore.Position{Term: m.LogTerm, Index: m.Index}
 }

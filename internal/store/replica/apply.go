@@ -136,7 +136,7 @@ func (ap *applier) applyMembers(r *replica, data []byte) bool {
 	if !r.desc.SameEpoch(c.Expect) || r.frozen || r.merge != nil {
 		return false
 	}
-	r.raft.ApplyConfChange(change)
+	r.raft().ApplyConfChange(change)
 	ap.peers.Meet(c.Other)
 	ap.setDescriptor(r, c.Other)
 	for _, id := range c.Other.Learners {

@@ -59,3 +59,12 @@ func BenchmarkCommitsOnManyRanges(b *testing.B) {
 		c.turns = 0
 	}
 }
+
+// BenchmarkRestartRaft is what a steady follower pays when it next needs Raft, as for an election.
+func BenchmarkRestartRaft(b *testing.B) {
+	r := newRig(b, 3).nodes[2].replica("")
+	b.ReportAllocs()
+	for b.Loop() {
+		r.startRaft()
+	}
+}

@@ -23,6 +23,8 @@ type driver struct {
 	merges      *merges
 	operator    *operator
 	scheduler   *scheduler
+
+	entries []*raftpb.Entry // Reused by followSteadily.
 }
 
 // drain handles all of Raft's news, for every replica. The package's comment lists who calls it, and when.
@@ -38,16 +40,31 @@ func (d *driver) drain() {
 
 // drainOne does all that Raft asks of r.
 func (d *driver) drainOne(r *replica) {
-	for !r.gone && r.raft.HasReady() {
-		for !r.gone && r.raft.HasReady() {
-			d.handleReady(r, r.raft.Ready())
+	if !r.gone && d.followSteadily(r) {
+		if d.followUp(r); r.group.idleUnder != 0 {
+			return
+		}
+	}
+	for r.hasReady() {
+		for ready := true; ready; ready = r.hasReady() {
+			d.handleReady(r, r.raft().Ready())
 			d.deliverResults()
 		}
-		if !r.gone {
-			d.replicas.truncate(r, min(r.shared, r.applied))
-			d.scheduler.wakeParked(r)
-			d.operator.advance(r)
-		}
+		d.followUp(r)
+	}
+	if r.leader == nil && r.desc != nil {
+		r.group.idleUnder = r.lead
+	}
+}
+
+func (r *replica) hasReady() bool { return !r.gone && r.raft().HasReady() }
+
+// followUp goes on with whatever may have waited for r's news.
+func (d *driver) followUp(r *replica) {
+	if !r.gone {
+		d.replicas.truncate(r, min(r.shared, r.applied))
+		d.scheduler.wakeParked(r)
+		d.operator.advance(r)
 	}
 }
 
@@ -75,7 +92,7 @@ func (d *driver) learnCommit(r *replica, index, term uint64) {
 	}
 	// Hearing from a leader has ended its campaign, and the news may have come with a vote.
 	if campaigning && !r.gone && r.voter() {
-		_ = r.raft.Campaign()
+		_ = r.raft().Campaign()
 		d.replicas.dirty.add(r)
 	}
 }
@@ -94,18 +111,12 @@ func (d *driver) handleReady(r *replica, rd raft.Ready) {
 		d.roles.followRole(r, r.incoming.header.From) // First, or what the snapshot cuts short would speak as the leader.
 		d.applier.installSnapshot(r)
 	}
-	if len(rd.Entries) > 0 {
-		d.storage.append(r, rd.Entries)
-		if r.leader == nil {
-			d.results.followerBytes += lockCopies * logstore.SizeOf(rd.Entries)
-		}
-	}
-	r.rejoin.NoteProgress(&r.log)
+	d.append(r, rd.Entries)
 	switch {
 	case rd.SoftState != nil:
 		d.roles.followRole(r, rd.Lead)
 	case r.term != term: // A new range may have lost the leadership that it inherited before any Ready has shown it.
-		d.roles.followRole(r, r.raft.BasicStatus().Lead)
+		d.roles.followRole(r, r.raft().BasicStatus().Lead)
 	case rd.HardState != nil:
 		d.roles.followRole(r, r.lead)
 	}
@@ -124,11 +135,22 @@ func (d *driver) handleReady(r *replica, rd raft.Ready) {
 				d.applier.apply(r, e)
 			}
 			d.storage.unsaved.add(r)
-			_ = r.raft.Step(m.Responses[0])
+			_ = r.raft().Step(m.Responses[0])
 		default:
 			d.sendRaft(r, m)
 		}
 	}
+}
+
+// append adds r's new entries, if it has any, to its log and to the journal.
+func (d *driver) append(r *replica, entries []*raftpb.Entry) {
+	if len(entries) > 0 {
+		d.storage.append(r, entries)
+		if r.leader == nil {
+			d.results.followerBytes += lockCopies * logstore.SizeOf(entries)
+		}
+	}
+	r.rejoin.NoteProgress(&r.log)
 }
 
 // deliverResults tells the scheduler and the operator what has become of their work.
@@ -157,7 +179,7 @@ func (d *driver) holdUntilSynced(r *replica, responses []*raftpb.Message) {
 		case raftpb.MsgStorageAppendResp:
 			// This only says that Raft can read the entries back. A leader can thus
 			// apply what its followers have synced before it has done so itself.
-			_ = r.raft.Step(m)
+			_ = r.raft().Step(m)
 		case raftpb.MsgPreVoteResp:
 			d.replication.deliver(r, m)
 		default:
@@ -191,8 +213,10 @@ func (d *driver) sendRaft(r *replica, m *raftpb.Message) {
 func (d *driver) release(m heldMessage) {
 	switch {
 	case m.r.gone:
-	case m.note == nil:
+	case m.raft != nil:
 		d.replication.deliver(m.r, m.raft)
+	case m.note == nil:
+		d.peers.Send(new(m.ack.from(m.r)))
 	case m.note.To == m.r.id: // The leader of a merge tells itself too.
 		d.merges.receiveFrozen(m.r, m.note)
 	default:

@@ -124,7 +124,7 @@ func (in *inbox) receiveRaft(r *replica, m *peers.Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !r.gone && r.outranks(m) {
 			// The rival may have ignored our own request, if it still had faith in the leader then.
-			_ = r.raft.Campaign()
+			_ = r.raft().Campaign()
 			in.replicas.dirty.add(r)
 			return
 		}
@@ -140,12 +140,12 @@ func (in *inbox) receiveRaft(r *replica, m *peers.Message) {
 	default:
 		return
 	}
-	if in.peers.MayLead(m.From) {
-		in.replicas.stepRaft(r, m.ToRaft())
-		return
+	r.group.arrived = append(r.group.arrived, m)
+	in.replicas.dirty.add(r)
+	if !in.peers.MayLead(m.From) {
+		in.driver.drainOne(r)
+		in.elections.forgetSuspect(r, m.From)
 	}
-	in.driver.stepNow(r, m.ToRaft())
-	in.elections.forgetSuspect(r, m.From)
 }
 
 // receiveRejoinAnswer takes a recovery peer's answer.

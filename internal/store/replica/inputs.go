@@ -37,7 +37,7 @@ func (h *Host) Located(ranges []*pb.RangeState) { h.pusher.Located(ranges) }
 
 // From peers and the disk.
 
-// Receive takes a frame from a peer.
+// Receive takes a frame from a peer, and keeps it.
 func (h *Host) Receive(f *peers.Frame) { h.inbox.receiveFrame(f) }
 
 // Suspect gives up on a peer until it is heard again. A caller that knows its

@@ -1,12 +1,6 @@
 package replica
 
 import (
-	"io"
-	"log"
-	"math"
-	"slices"
-
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/peers"
@@ -24,6 +18,8 @@ type lifecycle struct {
 	replicas *registry
 	storage  *storage
 	roles    *roles
+
+	scratch raftpb.Message // Lent to every group.
 }
 
 // bootstrap implements [Host.Bootstrap].
@@ -62,7 +58,7 @@ func (lc *lifecycle) create(desc *pb.Range, table *txn.Table, record *pb.Replica
 	}
 	lc.start(r)
 	if inherit {
-		_ = r.raft.Campaign()
+		_ = r.raft().Campaign()
 		for _, kind := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
 			for _, id := range desc.Voters {
 				lc.replicas.stepRaft(r, &raftpb.Message{Type: &kind, From: &id, To: &r.id, Term: new(uint64(inheritedTerm))})
@@ -74,29 +70,10 @@ func (lc *lifecycle) create(desc *pb.Range, table *txn.Table, record *pb.Replica
 	return r
 }
 
-// quietRaft drops Raft's chatter, but still panics when Raft does.
-var quietRaft = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
-
 // start gives r a Raft state machine, and makes it one of the host's.
 func (lc *lifecycle) start(r *replica) {
-	r.log.HardState = &raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}
-	r.log.Members = membersOf(r.desc)
-	var err error
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID: r.id, Storage: &r.log, Applied: r.applied, Logger: quietRaft,
-		// Raft is never ticked. With CheckQuorum, a follower then ignores candidates
-		// until it is told to forget its leader, which is what liveness does.
-		ElectionTick: math.MaxInt32, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
-		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		// No leader proposes its own demotion, but it may inherit the entry.
-		StepDownOnRemoval: true,
-		MaxSizePerMsg:     lc.limits.AppendBytes, MaxInflightMsgs: maxAppendsInFlight, MaxInflightBytes: 16 * lc.limits.AppendBytes,
-		MaxCommittedSizePerReady: math.MaxUint64 / 2, MaxUncommittedEntriesSize: lc.limits.UncommittedBytes,
-	})
-	if err != nil {
-		panic(err)
-	}
-	r.log.HardState, r.log.Members = nil, nil
+	r.group = group{limits: &lc.limits, scratch: &lc.scratch}
+	r.startRaft()
 	lc.replicas.add(r)
 	lc.peers.Self.LastRange = max(lc.peers.Self.LastRange, r.rangeID)
 	if r.desc != nil {
@@ -113,15 +90,6 @@ func (lc *lifecycle) start(r *replica) {
 	}
 	r.doubtAt = lc.clock.Now + doubtAfter
 	lc.roles.awaitLeader(r, settleTime)
-}
-
-func membersOf(desc *pb.Range) *raftpb.ConfState {
-	sorted := func(ids []uint64) []uint64 { return slices.Sorted(slices.Values(ids)) }
-	members := &raftpb.ConfState{Voters: sorted(desc.NewVoters()), Learners: sorted(desc.GetLearners()), AutoLeave: new(false)}
-	if desc.Joint() {
-		members.VotersOutgoing, members.LearnersNext = sorted(desc.OldVoters()), sorted(desc.Outgoing)
-	}
-	return members
 }
 
 // unload takes r out of memory, and leaves the engine as it is.

@@ -47,7 +47,7 @@ func (op *operator) beginMembersStep(r *replica, finish func(outcome)) (pb.StepR
 		r.step.counts = counts
 		return unrecorded, "control must first record the old voters' counts"
 	}
-	return proposed(op.proposer.followAdmin(r, r.raft.ProposeConfChange(confChange(before, next)), func(o outcome) {
+	return proposed(op.proposer.followAdmin(r, r.raft().ProposeConfChange(confChange(before, next)), func(o outcome) {
 		for _, id := range before.Learners {
 			op.roles.tellIfRemoved(r, id)
 		}

@@ -100,5 +100,5 @@ func (pr *proposer) proposeAdmin(r *replica, c *pb.RangeCommand, then func(outco
 		return false
 	}
 	c.Expect = r.desc
-	return pr.followAdmin(r, r.raft.Propose(marshal([]byte{entryCommand}, c)), then)
+	return pr.followAdmin(r, r.raft().Propose(marshal([]byte{entryCommand}, c)), then)
 }

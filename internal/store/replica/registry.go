@@ -98,7 +98,7 @@ func (reg *registry) each(visit func(*replica)) {
 // stepRaft hands Raft a message. Raft refuses only responses from replicas that
 // have left, which are of no use.
 func (reg *registry) stepRaft(r *replica, m *raftpb.Message) {
-	_ = r.raft.Step(m)
+	_ = r.raft().Step(m)
 	reg.dirty.add(r)
 }
 

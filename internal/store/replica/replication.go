@@ -64,7 +64,7 @@ func (l *leadership) follower(id uint64) *follower {
 }
 
 func (r *replica) progress(id uint64) (found tracker.Progress) {
-	r.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
+	r.raft().WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
 		if other == id {
 			found = p
 		}
@@ -98,7 +98,7 @@ func (rep *replication) probeFollower(r *replica, id uint64) {
 		rep.replicas.replicating.add(r) // A later tick probes it, if those entries have not done.
 		return
 	}
-	r.raft.ReportUnreachable(id)
+	r.raft().ReportUnreachable(id)
 	rep.replicas.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.id, Term: new(r.leader.term)})
 }
 
@@ -148,13 +148,13 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 	// News of a write can wait for a frame that goes anyway. Probes see to it that one does.
 	prompt := r.shared < l.lastAdminIndex || l.transferUntil != 0
 	if l.transferUntil != 0 && rep.clock.Now >= l.transferUntil {
-		r.raft.TransferLeader(r.id) // Gives up.
+		r.raft().TransferLeader(r.id) // Gives up.
 		l.transferUntil = 0
 	}
 	var stalled []uint64
 	heartbeats := make([]peers.Message, 0, 4)
 	shared := uint64(math.MaxUint64)
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+	r.raft().WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == r.id {
 			return
 		}
@@ -242,7 +242,7 @@ func (rep *replication) deliver(r *replica, m *raftpb.Message) {
 
 // transfer hands over to a voter. Requests are parked meanwhile.
 func (rep *replication) transfer(r *replica, to uint64) {
-	r.raft.TransferLeader(to)
+	r.raft().TransferLeader(to)
 	r.leader.transferUntil = rep.clock.Now + transferTime + rep.peers.Of(to).LongestEcho()
 	// Raft waits until every entry is acknowledged. Frames arrive in order, so sent is enough.
 	if p, last := r.progress(to), r.log.Last(); r.leader.proposed == last && p.State == tracker.StateReplicate && p.Match < last && p.Next > last {

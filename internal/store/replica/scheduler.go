@@ -350,7 +350,7 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 		req.Done(nil, ErrTooLarge)
 		return
 	}
-	if !sch.proposer.follow(r, r.raft.Propose(sch.scratch), proposal{request: req}) {
+	if !sch.proposer.follow(r, r.raft().Propose(sch.scratch), proposal{request: req}) {
 		// The range has too much in flight. Small prewrites could keep it so for ever, and a large ending out.
 		if e.Releases() {
 			l.noLocksUntil = sch.clock.Now + 2*TickInterval

@@ -54,10 +54,11 @@ func replicaKey(rangeID uint64) []byte {
 
 func storeKey() []byte { return []byte{engine.MetaPrefix, 's'} }
 
-// A heldMessage waits for a sync. Without a Raft message, it is for note.
+// A heldMessage waits for a sync. It has one of raft, ack and note.
 type heldMessage struct {
 	r    *replica
 	raft *raftpb.Message
+	ack  ack
 	note *peers.Message
 }
 

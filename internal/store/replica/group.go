@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"io"
+	"log"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/peers"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A group is a replica's Raft state machine, and what that has yet to be told. Each visit to the library costs a
+// dozen cache misses and allocations, so it is told as late as possible. Reach it only through [replica.raft].
+type group struct {
+	// node is nil once [driver.followSteadily] has gone on without it. It is then started again when it is needed, as
+	// after a restart. All that a follower loses by that is the name of its leader.
+	node    *raft.RawNode
+	limits  *Limits
+	scratch *raftpb.Message // One for the whole host. Raft keeps what a stepped message points to, but not the message.
+
+	// arrived are the peers' messages since the last drain, in order. They begin in room.
+	arrived []*peers.Message
+	room    [4]*peers.Message
+
+	// idleUnder is the leader that Raft follows, if it has had nothing to do since the last drain, and otherwise zero.
+	idleUnder uint64
+}
+
+// raft returns r's state machine, after telling it all that has happened.
+func (r *replica) raft() *raft.RawNode {
+	g := &r.group
+	if g.node == nil {
+		r.startRaft()
+		_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(g.idleUnder), To: &r.id, Term: new(r.term)})
+	}
+	g.idleUnder = 0
+	if len(g.arrived) > 0 {
+		for _, m := range g.arrived {
+			m.ToRaft(g.scratch)
+			_ = g.node.Step(g.scratch) // See [registry.stepRaft].
+		}
+		*g.scratch = raftpb.Message{}
+		g.forgetArrived()
+	}
+	return g.node
+}
+
+func (g *group) forgetArrived() {
+	clear(g.room[:])
+	g.arrived = g.room[:0]
+}
+
+// startRaft makes a state machine from r's term, vote, log and members.
+func (r *replica) startRaft() {
+	limits := r.group.limits
+	r.log.HardState = &raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}
+	r.log.Members = membersOf(r.desc)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: &r.log, Applied: r.applied, Logger: quietRaft,
+		// Raft is never ticked. With CheckQuorum, a follower then ignores candidates
+		// until it is told to forget its leader, which is what liveness does.
+		ElectionTick: math.MaxInt32, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		// No leader proposes its own demotion, but it may inherit the entry.
+		StepDownOnRemoval: true,
+		MaxSizePerMsg:     limits.AppendBytes, MaxInflightMsgs: maxAppendsInFlight, MaxInflightBytes: 16 * limits.AppendBytes,
+		MaxCommittedSizePerReady: math.MaxUint64 / 2, MaxUncommittedEntriesSize: limits.UncommittedBytes,
+	})
+	if err != nil {
+		panic(err)
+	}
+	r.group.node, r.log.HardState, r.log.Members = node, nil, nil
+}
+
+func membersOf(desc *pb.Range) *raftpb.ConfState {
+	sorted := func(ids []uint64) []uint64 { return slices.Sorted(slices.Values(ids)) }
+	members := &raftpb.ConfState{Voters: sorted(desc.NewVoters()), Learners: sorted(desc.GetLearners()), AutoLeave: new(false)}
+	if desc.Joint() {
+		members.VotersOutgoing, members.LearnersNext = sorted(desc.OldVoters()), sorted(desc.Outgoing)
+	}
+	return members
+}
+
+// quietRaft drops Raft's chatter, but still panics when Raft does.
+var quietRaft = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type quietLogger struct{ *raft.DefaultLogger }
+
+// Infof saves the formatting too.
+func (quietLogger) Infof(string, ...any) {}
