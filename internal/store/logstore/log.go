@@ -16,8 +16,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 )
 
-// entryOverheadBytes is about what an entry takes in memory besides its data.
-const entryOverheadBytes = 128
+// EntryOverheadBytes is about what an entry takes in memory besides its data.
+const EntryOverheadBytes = 128
 
 // A Log is a replica's entries, in memory. The journal makes them durable.
 type Log struct {
@@ -52,7 +52,7 @@ func (l *Log) Append(entries []*raftpb.Entry) int {
 	for _, e := range entries {
 		if e.GetIndex() == l.Last()+1 {
 			l.entries = append(l.entries, e)
-			l.Bytes += len(e.Data) + entryOverheadBytes
+			l.Bytes += len(e.Data) + EntryOverheadBytes
 		}
 	}
 	return l.Bytes - before
@@ -75,7 +75,7 @@ func (l *Log) Forget(index uint64) int {
 
 func SizeOf(entries []*raftpb.Entry) (n int) {
 	for _, e := range entries {
-		n += len(e.Data) + entryOverheadBytes
+		n += len(e.Data) + EntryOverheadBytes
 	}
 	return n
 }
@@ -107,7 +107,7 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries := l.After(lo - 1)[:hi-lo]
 	size := uint64(0)
 	for i, e := range entries {
-		if size += uint64(len(e.Data)) + entryOverheadBytes; size > maxBytes && i > 0 {
+		if size += uint64(len(e.Data)) + EntryOverheadBytes; size > maxBytes && i > 0 {
 			return entries[:i:i], nil
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -20,7 +21,12 @@ type group struct {
 	// after a restart. All that a follower loses by that is the name of its leader.
 	node    *raft.RawNode
 	limits  *Limits
-	scratch *raftpb.Message // One for the whole host. Raft keeps what a stepped message points to, but not the message.
+	scratch *scratch
+
+	// batch has the data of the writes that have been proposed since the last drain. They go to Raft as one
+	// proposal, and so to each follower as one message.
+	batch      [][]byte
+	batchBytes int
 
 	// arrived are the peers' messages since the last drain, in order. They begin in room.
 	arrived []*peers.Message
@@ -28,6 +34,12 @@ type group struct {
 
 	// idleUnder is the leader that Raft follows, if it has had nothing to do since the last drain, and otherwise zero.
 	idleUnder uint64
+}
+
+// A scratch is what a host's groups use again for each step. Raft keeps no message, and copies proposed entries.
+type scratch struct {
+	message raftpb.Message
+	entries []*raftpb.Entry
 }
 
 // raft returns r's state machine, after telling it all that has happened.
@@ -38,15 +50,48 @@ func (r *replica) raft() *raft.RawNode {
 		_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(g.idleUnder), To: &r.id, Term: new(r.term)})
 	}
 	g.idleUnder = 0
+	if len(g.batch) > 0 {
+		g.proposeBatch()
+	}
 	if len(g.arrived) > 0 {
 		for _, m := range g.arrived {
-			m.ToRaft(g.scratch)
-			_ = g.node.Step(g.scratch) // See [registry.stepRaft].
+			m.ToRaft(&g.scratch.message)
+			_ = g.node.Step(&g.scratch.message) // See [registry.stepRaft].
 		}
-		*g.scratch = raftpb.Message{}
+		g.scratch.message = raftpb.Message{}
 		g.forgetArrived()
 	}
 	return g.node
+}
+
+// addToBatch proposes data, which must not change until the next drain. The group must lead, and not be handing over.
+func (g *group) addToBatch(data []byte) {
+	size := len(data) + logstore.EntryOverheadBytes
+	if len(g.batch) > 0 && uint64(g.batchBytes+size) > g.limits.AppendBytes {
+		g.proposeBatch() // Raft sends one message for a proposal, and the rest only after an acknowledgement.
+	}
+	g.batch, g.batchBytes = append(g.batch, data), g.batchBytes+size
+}
+
+var proposalType = raftpb.MsgProp.Enum()
+
+func (g *group) proposeBatch() {
+	s := g.scratch
+	for len(s.entries) < len(g.batch) {
+		s.entries = append(s.entries, &raftpb.Entry{})
+	}
+	entries := s.entries[:len(g.batch)]
+	for i, e := range entries {
+		e.Data, g.batch[i] = g.batch[i], nil
+	}
+	s.message = raftpb.Message{Type: proposalType, Entries: entries}
+	if err := g.node.Step(&s.message); err != nil {
+		panic(err) // It refuses only if it does not lead or is handing over, and requests run only just after a drain.
+	}
+	for _, e := range entries {
+		e.Data = nil
+	}
+	g.batch, g.batchBytes = g.batch[:0], 0
 }
 
 func (g *group) forgetArrived() {
@@ -68,7 +113,7 @@ func (r *replica) startRaft() {
 		// No leader proposes its own demotion, but it may inherit the entry.
 		StepDownOnRemoval: true,
 		MaxSizePerMsg:     limits.AppendBytes, MaxInflightMsgs: maxAppendsInFlight, MaxInflightBytes: 16 * limits.AppendBytes,
-		MaxCommittedSizePerReady: math.MaxUint64 / 2, MaxUncommittedEntriesSize: limits.UncommittedBytes,
+		MaxCommittedSizePerReady: math.MaxUint64 / 2,
 	})
 	if err != nil {
 		panic(err)

@@ -19,7 +19,7 @@ type lifecycle struct {
 	storage  *storage
 	roles    *roles
 
-	scratch raftpb.Message // Lent to every group.
+	scratch scratch // Lent to every group.
 }
 
 // bootstrap implements [Host.Bootstrap].

@@ -28,17 +28,26 @@ type proposal struct {
 	admin   *adminCommand
 }
 
-// follow follows an entry that Raft has just taken, unless it refused with err.
-func (pr *proposer) follow(r *replica, err error, p proposal) bool {
-	if err != nil {
+// proposeWrite proposes req's entry, unless the range has too much in flight. An entry that is over
+// the limit by itself is taken when no other write is in flight.
+func (pr *proposer) proposeWrite(r *replica, req *Request, data []byte) bool {
+	l, size := r.leader, uint64(len(data))
+	if l.uncommittedBytes > 0 && l.uncommittedBytes+size > pr.limits.UncommittedBytes {
 		return false
 	}
+	l.uncommittedBytes, req.entryBytes = l.uncommittedBytes+size, size
+	r.group.addToBatch(data)
+	pr.follow(r, proposal{request: req})
+	return true
+}
+
+// follow follows an entry that has just been proposed.
+func (pr *proposer) follow(r *replica, p proposal) {
 	r.leader.proposed++
 	p.index, p.term = r.leader.proposed, r.leader.term
 	r.proposals = append(r.proposals, p)
 	pr.counts.Proposals++
 	pr.replicas.dirty.add(r)
-	return true
 }
 
 // An inFlight is a proposal that holds the range's resolved timestamp below minCommit.
@@ -85,7 +94,9 @@ func (p *adminCommand) finish(o outcome) {
 
 // followAdmin follows a proposal that Raft has taken, unless it refused with err.
 func (pr *proposer) followAdmin(r *replica, err error, then func(outcome)) bool {
-	r.leader.adminInFlight = pr.follow(r, err, proposal{admin: &adminCommand{r.leader, then}})
+	if r.leader.adminInFlight = err == nil; r.leader.adminInFlight {
+		pr.follow(r, proposal{admin: &adminCommand{r.leader, then}})
+	}
 	r.leader.lastAdminIndex = r.leader.proposed
 	return r.leader.adminInFlight
 }

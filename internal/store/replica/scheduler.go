@@ -14,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -42,8 +43,8 @@ type scheduler struct {
 	hotKeys, idleKeys admission.HotKeys
 	crowding          float64 // The part of their prewrites that the limit on open transactions costs most writers.
 
-	view    txn.Range // Reused for each evaluation.
-	scratch []byte    // Reused for each proposal.
+	view     txn.Range // Reused for each evaluation.
+	proposed []byte    // The data of this turn's entries. Raft copies them, so the next turn uses it again.
 }
 
 // submit implements [Host.Submit].
@@ -123,6 +124,9 @@ func (sch *scheduler) tick(elapsed time.Duration) {
 
 // runRequests runs as many as the turn has room for.
 func (sch *scheduler) runRequests() {
+	if sch.proposed = sch.proposed[:0]; cap(sch.proposed) > wire.MaxKeptBufferBytes {
+		sch.proposed = nil
+	}
 	for req, ok := sch.queue.Next(); ok; req, ok = sch.queue.Next() {
 		sch.queue.Spend(requestWork(len(req.Command.Keys)))
 		sch.run(req)
@@ -343,14 +347,13 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 		req.Done(refusal, nil)
 		return
 	}
-	// Raft copies the entry, so the buffer can be used again.
-	sch.scratch = e.Append(append(sch.scratch[:0], entryEffects))
-	if len(sch.scratch) > maxEntryBytes {
-		sch.scratch = nil
+	grown := e.Append(append(sch.proposed, entryEffects))
+	data := grown[len(sch.proposed):]
+	if len(data) > maxEntryBytes {
 		req.Done(nil, ErrTooLarge)
 		return
 	}
-	if !sch.proposer.follow(r, r.raft().Propose(sch.scratch), proposal{request: req}) {
+	if !sch.proposer.proposeWrite(r, req, data) {
 		// The range has too much in flight. Small prewrites could keep it so for ever, and a large ending out.
 		if e.Releases() {
 			l.noLocksUntil = sch.clock.Now + 2*TickInterval
@@ -358,6 +361,7 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 		sch.awaitTick(req)
 		return
 	}
+	sch.proposed = grown
 	req.evaluated, req.leader, req.index, req.fence = out, l, l.proposed, sch.clock.HighestFence
 	if e.Commits() {
 		req.fence = e.LockedAt()
@@ -379,6 +383,7 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 func (sch *scheduler) finishRequest(req *Request, o outcome) {
 	out, e := req.evaluated, req.evaluated.Effects
 	req.leader.removeInFlight(req.index)
+	req.leader.uncommittedBytes -= req.entryBytes
 	sch.queue.Settled(req.ticket)
 	switch moved := sch.clock.HighestFence.Sub(req.fence); {
 	case req.class == admission.Ending && e.Commits():
