@@ -14,10 +14,11 @@
 // A transaction's prewrite, which takes locks, and its commit, which turns them into versions, both go this way:
 //
 //  1. [scheduler.run] finds the request's range, and waits for any latch on its keys.
-//     [scheduler.evaluate] turns the command into effects, and [scheduler.proposeEffects] gives those to Raft.
+//     [scheduler.evaluate] turns the command into effects, and [scheduler.proposeEffects] proposes those.
+//     Raft gets all of a range's writes of one turn together.
 //  2. [driver.handleReady] adds the entry to the journal and queues it for the followers.
 //     The turn ends with [storage.sync], and with a frame for each peer.
-//  3. On a follower, [inbox.receiveRaft] hands the entry to Raft. Its acknowledgement
+//  3. On a follower, [driver.followSteadily] appends the entry, or leaves that to Raft. Its acknowledgement
 //     waits in [storage.hold] until the follower's sync has ended.
 //  4. Once a quorum has it, [applier.applyEffects] changes the locks and writes the versions.
 //     On the leader, it gives each committed change to Observer.Commit. Behind that is package
@@ -50,6 +51,9 @@
 //   - Before a rare input: a method of inputs.go that begins with [driver.drain], the frame of
 //     a peer that has been away, or a message that is not [routine].
 //   - In [driver.stepNow], for one replica, when a message's effect is needed at once. That method lists the cases.
+//
+// Messages and writes wait in the replica's [group] until something calls [replica.raft], so whoever reads Raft's
+// state sees their effect.
 //
 // # Invariants
 //

@@ -69,8 +69,8 @@ func (d *driver) followUp(r *replica) {
 }
 
 // stepNow hands Raft a message whose effect the caller needs at once, and drains that one replica.
-// It is for elections, rejoining, snapshots and removals, and for any message from a peer that is
-// suspected or out of reach. Replication between healthy stores never uses it.
+// It is for elections, rejoining, snapshots and removals. The inbox does the same for any message from a peer
+// that is suspected or out of reach. Replication between healthy stores never uses it.
 func (d *driver) stepNow(r *replica, m *raftpb.Message) {
 	d.replicas.stepRaft(r, m)
 	d.drainOne(r)

@@ -32,7 +32,7 @@ func followAtRandom(t *testing.T, seed uint64, alwaysAskRaft bool) (history []st
 	for range 30 {
 		known := r.commit
 		for range 1 + random.IntN(3) {
-			if rarely() && rarely() {
+			if random.IntN(100) == 0 {
 				from, term = rival(), term+1
 			}
 			m := &peers.Message{Range: r.rangeID, To: r.id, From: from, Term: term, RaftType: raftpb.MsgApp, Index: end.Index, LogTerm: end.Term, Shared: known}
