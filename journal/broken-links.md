@@ -38,7 +38,7 @@ Reading on showed three more limits that counted stores where racks matter.
 |---|---|---|
 | A capture node that heard half of the stores or fewer had no say | The only capture node, cut off from the largest rack | It has a say if all that it misses lie in one rack of three or more |
 | At most half of the stores could be slow for being unheard | Two shards at the two ends of the link | Two whole racks may be, since every range has a voter in a third |
-| Those hand-overs drew on the budget for moving leaders | By arithmetic, a rack with 50,000 of 150,000 leaders would have taken 17 minutes | They are outside it once the store has been slow for two seconds. The wait keeps a capture node that is still connecting from moving a whole rack's leaders |
+| Those hand-overs drew on the budget for moving leaders | By arithmetic, a rack with 50,000 of 150,000 leaders would have taken 17 minutes | They are outside it once the store has been slow for two seconds. That wait [was not enough](bugs/a-slowly-starting-capture-node-moved-half-of-the-leaders.md) for a capture node that is still connecting |
 
 | Option for an oracle that misses some nodes | Verdict |
 |---|---|

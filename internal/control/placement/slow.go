@@ -38,6 +38,9 @@ type Judge struct {
 	unheard     map[uint64]bool  // By some shard, at the last look.
 	spareable   bool             // The other stores could lead all that those do.
 	stores      int              // That are up.
+	// fewestUnheard is the lowest count of unheard stores since there were none, and gainedAt is when it last fell.
+	fewestUnheard int
+	gainedAt      time.Time
 }
 
 // Slow reports whether a store should lead nothing.
@@ -55,9 +58,20 @@ func (j *Judge) SlowSince(id uint64, now time.Time) time.Time {
 }
 
 // Unheard reports whether a store has been behind for long enough to be slow, and some shard's capture nodes hear nothing from it.
+// No store is while capture still gains stores, since a node that is only slow to connect would have half of all leaders moved at once.
 func (j *Judge) Unheard(id uint64, now time.Time) bool {
 	since, behind := j.behindSince[id]
-	return j.unheard[id] && behind && now.Sub(since) >= slowAfter
+	return j.unheard[id] && behind && now.Sub(since) >= slowAfter && now.Sub(j.gainedAt) >= slowAfter
+}
+
+// noteGain takes the count of unheard stores. Only a new low is a gain, so a store that comes and goes cannot keep the others waiting.
+func (j *Judge) noteGain(unheard int, now time.Time) {
+	switch {
+	case unheard == 0 || j.fewestUnheard == 0:
+		j.fewestUnheard = unheard
+	case unheard < j.fewestUnheard:
+		j.fewestUnheard, j.gainedAt = unheard, now
+	}
 }
 
 // Pardon forgets a store's past. If it is still behind, it is soon slow again.
@@ -130,6 +144,7 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 	limit := max(slowSync, slowFactor*median(all))
 	cutOff, unheard := suspectedByMost(stats), j.unheardByAShard(stats, captures)
 	j.unheard, j.spareable = unheard, j.canSpare(unheard, stats, 2) // Two shards may stand at the two ends of a link.
+	j.noteGain(len(unheard), now)
 	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id]) }
 	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
 	maps.DeleteFunc(j.spells, func(id uint64, s spell) bool { return stats[id] == nil || now.Sub(s.last) >= slowFor })

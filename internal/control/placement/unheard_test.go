@@ -64,3 +64,40 @@ func TestAnyMinorityOfTheStoresIsSlowIfCaptureDoesNotHearIt(t *testing.T) {
 		}
 	}
 }
+
+// The only capture node starts among 96 stores, and connects to two more in each second.
+func TestACaptureNodeThatIsStillConnectingCausesNoStormOfHandOvers(t *testing.T) {
+	t.Parallel()
+	const stores = 96
+	for name, c := range map[string]struct {
+		heard       func(halfSeconds int) int
+		least, most int // Of the stores that are ordered to hand over their leaders.
+	}{
+		"it reaches every store":            {func(n int) int { return min(49+n, stores) }, 0, 8},
+		"it gets no further than 56 stores": {func(n int) int { return min(49+n, 56) }, 40, 47},
+		"and one of those comes and goes":   {func(n int) int { return min(49+n, 56-n%2) }, 40, 47},
+	} {
+		w := newWorld(t, 6000, slices.Repeat([]int{8}, stores/8)...)
+		var j Judge
+		stats, ordered := map[uint64]*pb.StoreStats{}, map[uint64]bool{}
+		for _, s := range w.stores {
+			stats[s.Id] = &pb.StoreStats{}
+		}
+		for halfSeconds := range 50 {
+			w.now = w.now.Add(500 * time.Millisecond)
+			j.Observe(w.now, stats, &pb.CaptureState{HeardStores: slices.Sorted(maps.Keys(stats))[:c.heard(halfSeconds)]})
+			for i := range w.stores {
+				s := &w.stores[i]
+				s.Slow, s.SlowSince, s.Unheard = j.Slow(s.Id), j.SlowSince(s.Id, w.now), j.Unheard(s.Id, w.now)
+			}
+			w.planner.Observe(w.now, w.stores)
+			for _, id := range w.planner.Evacuations() {
+				ordered[id] = true
+			}
+		}
+		if len(ordered) < c.least || len(ordered) > c.most {
+			t.Errorf("%s: %d stores were ordered to hand over their leaders, want %d to %d", name, len(ordered), c.least, c.most)
+		}
+		t.Logf("%s: %d stores had orders", name, len(ordered))
+	}
+}
