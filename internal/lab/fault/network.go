@@ -32,10 +32,12 @@ type Rule struct {
 	// Reset ends the connections that the rule held when it is lifted, as if
 	// they had timed out. Otherwise their bytes arrive late.
 	Reset bool
+	// OnlyCalls spares the connections that a party of To has dialled, as a firewall that tracks connections does.
+	OnlyCalls bool
 }
 
-func (r *Rule) matches(from, to string) bool {
-	return from != to && slices.Contains(r.From, from) && slices.Contains(r.To, to)
+func (r *Rule) matches(dialler, from, to string) bool {
+	return from != to && slices.Contains(r.From, from) && slices.Contains(r.To, to) && (!r.OnlyCalls || from == dialler)
 }
 
 // A Network is a proxy in front of each node, which does to the traffic what
@@ -136,7 +138,7 @@ func (n *Network) listen(f *front) error {
 func (n *Network) relay(in net.Conn, name, target string) {
 	defer in.Close()
 	dialler := n.whoDialled(in)
-	if !n.passable(n.ctx, dialler, name) || !n.passable(n.ctx, name, dialler) {
+	if !n.passable(n.ctx, dialler, dialler, name) || !n.passable(n.ctx, dialler, name, dialler) {
 		return
 	}
 	out, err := net.Dial("tcp", target)
@@ -148,13 +150,13 @@ func (n *Network) relay(in net.Conn, name, target string) {
 	context.AfterFunc(ctx, func() { _, _ = in.Close(), out.Close() })
 	n.workers.Go(func() {
 		defer hangUp()
-		n.pump(ctx, out, in, name, dialler)
+		n.pump(ctx, out, in, dialler, name, dialler)
 	})
-	n.pump(ctx, in, out, dialler, name)
+	n.pump(ctx, in, out, dialler, dialler, name)
 }
 
 // pump carries one direction of a connection until it ends.
-func (n *Network) pump(ctx context.Context, src, dst net.Conn, from, to string) {
+func (n *Network) pump(ctx context.Context, src, dst net.Conn, dialler, from, to string) {
 	type chunk struct {
 		bytes []byte
 		read  time.Time
@@ -178,7 +180,7 @@ func (n *Network) pump(ctx context.Context, src, dst net.Conn, from, to string) 
 	// waking late, which on a crowded machine would leave the link far narrower than its rule says.
 	var carried time.Time
 	for c := range chunks {
-		link, _ := n.link(from, to)
+		link, _ := n.link(dialler, from, to)
 		wait := link.Delay - time.Since(c.read)
 		if link.BytesPerSec > 0 {
 			if c.read.After(carried) {
@@ -188,7 +190,7 @@ func (n *Network) pump(ctx context.Context, src, dst net.Conn, from, to string) 
 			wait = max(wait, time.Until(carried))
 		}
 		time.Sleep(wait)
-		if !n.passable(ctx, from, to) {
+		if !n.passable(ctx, dialler, from, to) {
 			return
 		}
 		if _, err := dst.Write(c.bytes); err != nil {
@@ -197,14 +199,14 @@ func (n *Network) pump(ctx context.Context, src, dst net.Conn, from, to string) 
 			return
 		}
 	}
-	n.passable(ctx, from, to)
+	n.passable(ctx, dialler, from, to)
 }
 
 // passable waits until the link is not cut, and reports whether a connection
 // that waited for that goes on.
-func (n *Network) passable(ctx context.Context, from, to string) bool {
+func (n *Network) passable(ctx context.Context, dialler, from, to string) bool {
 	for reset := false; ; {
-		link, changed := n.link(from, to)
+		link, changed := n.link(dialler, from, to)
 		if !link.Cut {
 			return !reset
 		}
@@ -218,11 +220,11 @@ func (n *Network) passable(ctx context.Context, from, to string) bool {
 }
 
 // link adds up the rules for one direction.
-func (n *Network) link(from, to string) (sum Rule, changed <-chan struct{}) {
+func (n *Network) link(dialler, from, to string) (sum Rule, changed <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, r := range n.rules {
-		if r.matches(from, to) {
+		if r.matches(dialler, from, to) {
 			sum.Cut, sum.Reset = sum.Cut || r.Cut, sum.Reset || r.Reset
 			sum.Delay += r.Delay
 			if r.BytesPerSec > 0 {
