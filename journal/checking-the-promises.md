@@ -8,6 +8,22 @@ The first thirteen are those of [the guarantees](../docs/guarantees.md), and the
 what was committed from the writers' records, and compares every change, checkpoint, snapshot, audit, read and sink with that. It is not part of the project.
 In an earlier check, with one write taken out of the record on purpose, the bills, states, periods, files, manifests, topics and indexes were all reported wrong.
 
+## The check after the fixes for broken links
+
+A new recorder and checker, which share no code with the project's, judged what `client/kv`, `rangefeed.writer` and `Transaction.java` were told, and what Go, Python and plain HTTP readers got in both orders.
+Five runs on 5 to 21 stores had 35,683 commits of uneven keys, about 1,200 splits, merges, moves and transfers, and 38 faults. Links were cut both ways, in one direction of calls, and in one direction of packets.
+They flapped, followed the oracle, and broke during drains and merges. Nodes were also killed, paused and emptied, and three times a rack's disks were destroyed after a cut of 35 s.
+
+- **No answer was wrong.** Promises 1 to 11 and 13 held, as did previous values, snapshots, audits, gets and scans. No sample of the ranges showed two voters in one rack while three racks were alive, and a dead rack was repaired both times.
+- **The checker rejected 16 doctored records of 16,** each for its own reason.
+- **One cut held a reader for at most 9.2 s,** on a crowded machine.
+- **A mended link can still count as a fault for some seconds.** Just after a one-way cut between the other two control nodes, a paused oracle had no successor for all 6 s of its pause, although `status` had called all three up.
+  After another cut, a control node lagged for 25 s. We suspect that etcd's connections wait out TCP's back-off, and have not traced it.
+- Reading the code showed [a storm of hand-overs](bugs/a-slowly-starting-capture-node-moved-half-of-the-leaders.md).
+
+Promise 12 was tried only with writers that die or pause. Power loss, old disks, wrong clocks, restores and certificates were not tried.
+The checker's one false alarm was the Go client's documented habit of taking an empty value for none.
+
 ## The check of `b3843b7`
 
 This check is later and smaller than [the last full one](#the-last-check). Somebody who wrote none of the code made it with a new recorder and checker, and ran it twice on four cores of a shared machine.
