@@ -45,5 +45,6 @@ func TestOldDisksOfControlGiveNoRangeTheIDOfOneThatIsAway(t *testing.T) {
 	f.world.NeverReport(2)
 	f.splitUnrecorded()
 	f.restartControl(func() {}) // Old disks come only with a start.
+	f.Nodes[0].Status()         // It waits until the node serves.
 	check(t, f.admin.Split(bounded(t), []byte("d")))
 }
