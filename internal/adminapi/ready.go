@@ -26,6 +26,9 @@ func (s *Status) WhyNotReady() string {
 	if s.Restoring {
 		more += "; `rangefeed restore` has begun, and has not finished"
 	}
+	if s.WritersWait != "" {
+		more += "; " + s.WritersWait
+	}
 	if s.Leaderless == 0 && s.UnderReplicated == 0 && more == "" {
 		return ""
 	}

@@ -30,7 +30,7 @@ func (s backupService) Survey(ctx context.Context, _ *pb.SurveyRequest) (*pb.Sur
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	if err := s.awaitColdStart(ctx); err != nil {
+	if err := s.awaitColdStart(ctx, quorumWait); err != nil {
 		return nil, unavailable(err)
 	}
 	timelines, known := s.oracle.Timelines()

@@ -3,6 +3,7 @@ package control_test
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,9 +84,45 @@ func TestOldDisksWithASlowClockRepeatNoTimestamp(t *testing.T) {
 	f.attendWithOldDisk(1, right.now)
 	f.attendWithOldDisk(2, right.now)
 	f.writersWait("their clocks are ahead")
+	if status := n.Status(); status.Ready || !strings.Contains(status.WhyNotReady(), "their clocks are ahead") {
+		t.Errorf("the status does not say why writers wait: %q", status.WhyNotReady())
+	}
+
+	// A writer and a capture node are already waiting when the clocks are confirmed.
+	link := f.Link()
+	early := must(link.Timestamp(bounded(t)))(t)
+	var waiting sync.WaitGroup
+	waiting.Go(func() { f.writersGoOnAbove(lost) })
+	waiting.Go(func() {
+		if now, err := link.Checked(bounded(t), early); now <= lost {
+			t.Errorf("a capture node's present is %s, after %s: %v", now, lost, err)
+		}
+	})
 	wall.set(10 * time.Minute)
-	check(t, f.admin.ConfirmClock(bounded(t), right.now()))
+	err := f.admin.ConfirmClock(bounded(t), right.now())
+	waiting.Wait()
+	check(t, err)
+	controltest.Eventually(t, func() error {
+		if view, _ := link.View(); view.Timelines.First() <= lost {
+			return errors.New("stores would let a transaction of the lost history commit")
+		}
+		return nil
+	})
+}
+
+func TestAColdStartWithMostStoresDownStopsNoRangeThatHasALeader(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	for range 4 {
+		f.world.AddTo("").Kill()
+	}
+	f.world.NeverReport(2)
+	f.splitUnrecorded()
+	lost := f.Nodes[0].Status().Now
+	f.restartControl(func() {})
 	f.writersGoOnAbove(lost)
+	if f.Nodes[0].Status().Leaderless == 0 {
+		t.Error("every range has a leader")
+	}
 }
 
 func TestAColdStartEndsUnaidedOnceMostStoresClocksAreRight(t *testing.T) {

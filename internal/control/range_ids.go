@@ -20,7 +20,7 @@ const (
 // rangeIDFloor returns an id above all that a restore of control's disks may have lost.
 // Any timeline but the first may follow one, so from then on ids keep up with the cluster's age.
 func (s *server) rangeIDFloor(ctx context.Context) (uint64, error) {
-	if err := s.awaitColdStart(ctx); err != nil {
+	if err := s.awaitColdStart(ctx, quorumWait); err != nil {
 		return 0, err
 	}
 	if timelines, _ := s.oracle.Timelines(); len(timelines) < 2 {

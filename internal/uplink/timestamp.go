@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/hedge"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -18,7 +19,10 @@ const (
 	maxQueuedTimestamps = 4096
 )
 
-var errControlRefused = errors.New("this control node contradicts what the node knows")
+var (
+	errControlRefused = errors.New("this control node contradicts what the node knows")
+	errColdStart      = errors.New("control has restarted, and has yet to check the present time against the stores; `rangefeed status` says what it waits for")
+)
 
 // newTimestampClient returns a client with one lane for each control node.
 func (l *Link) newTimestampClient() *hedge.Client {
@@ -44,6 +48,26 @@ func (l *Link) Timestamp(ctx context.Context) (timestamp.TS, error) {
 	}
 	l.preferred.CompareAndSwap(oracle, l.controls[grant.Lane])
 	return grant.First, nil
+}
+
+// Checked returns ts, which Timestamp gave, unless it may be too low because control has yet to check
+// a cold start against the stores. Then it waits for a later one, until ctx ends.
+func (l *Link) Checked(ctx context.Context, ts timestamp.TS) (_ timestamp.TS, err error) {
+	for uint64(ts) <= l.unchecked.Load() {
+		if !sleep.For(ctx, timestampHedge) {
+			return 0, errColdStart
+		}
+		if ts, err = l.Timestamp(ctx); err != nil {
+			return 0, errColdStart
+		}
+	}
+	return ts, nil
+}
+
+func (l *Link) noteUnchecked(ts uint64) {
+	for known := l.unchecked.Load(); known < ts; known = l.unchecked.Load() {
+		l.unchecked.CompareAndSwap(known, ts)
+	}
 }
 
 // A storeDelay is how long work waits in a store.
@@ -77,6 +101,9 @@ func (s timestampStream) Recv(int) (timestamp.TS, error) {
 	}
 	if s.control.refused.Load() {
 		return 0, errControlRefused
+	}
+	if reply.Unchecked {
+		s.link.noteUnchecked(reply.Last)
 	}
 	return timestamp.TS(reply.Last), s.link.memory.hear(&pb.Memory{ClusterId: reply.ClusterId, Timestamp: reply.Last})
 }

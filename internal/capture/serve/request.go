@@ -182,6 +182,10 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	default:
 		// Also for a consumer that fell behind the horizon, and has come back
 		// for the snapshot that its refusal told it to take.
+		var err error
+		if now, err = s.cfg.Control.Checked(ctx, now); err != nil {
+			return err
+		}
 		r.From = now
 	}
 	// A position of another history may also be ahead of the oracle or below the
@@ -233,7 +237,9 @@ func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, h
 
 func (s *Server) now(ctx context.Context) (now timestamp.TS, err error) {
 	err = s.askControl(ctx, func(ctx context.Context) error {
-		now, err = s.cfg.Control.Timestamp(ctx)
+		if now, err = s.cfg.Control.Timestamp(ctx); err == nil {
+			now, err = s.cfg.Control.Checked(ctx, now)
+		}
 		return err
 	})
 	return now, err

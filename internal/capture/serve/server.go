@@ -41,6 +41,7 @@ import (
 type Control interface {
 	backfill.Directory
 	Timestamp(context.Context) (timestamp.TS, error)
+	Checked(context.Context, timestamp.TS) (timestamp.TS, error)
 	Horizon(context.Context) (timestamp.TS, error)
 	AckBy(ctx context.Context, name string, ts timestamp.TS, by *pb.SinkRun, deletions *uint64) (*pb.Hold, error)
 	StartConsumer(ctx context.Context, name string, ts timestamp.TS, claim *pb.Claim, deletions *uint64) (*pb.Hold, error)

@@ -119,6 +119,8 @@ func (w *world) Timestamp(ctx context.Context) (timestamp.TS, error) {
 	return control(ctx, w, func() (timestamp.TS, error) { return w.tickLocked(), nil })
 }
 
+func (w *world) Checked(_ context.Context, ts timestamp.TS) (timestamp.TS, error) { return ts, nil }
+
 func (w *world) Horizon(ctx context.Context) (timestamp.TS, error) {
 	return control(ctx, w, func() (timestamp.TS, error) { return w.horizon, nil })
 }

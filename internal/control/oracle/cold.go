@@ -22,7 +22,12 @@ func (o *Oracle) MarkChecked(ctx context.Context, epoch uint64) error {
 }
 
 // Passed reports whether now is above every timestamp that was handed out before a clock showed the given reading,
-// supposing that this clock is right. No other clock counts just after an operator has confirmed control's.
-func (o *Oracle) Passed(now, reading timestamp.TS) bool {
-	return now > reading.Add(maxLead) || now <= timestamp.TS(o.record.Local().Confirmed)
+// supposing that this clock is right.
+func Passed(now, reading timestamp.TS) bool { return now > reading.Add(maxLead) }
+
+// JustConfirmed reports whether now has reached a time that an operator has just confirmed.
+// Timestamps leap to that time only with the next mark.
+func (o *Oracle) JustConfirmed(now timestamp.TS) bool {
+	until := timestamp.TS(o.record.Local().Confirmed)
+	return now <= until && now.Add(MaxStep) >= until
 }

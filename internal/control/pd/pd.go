@@ -39,6 +39,9 @@ import (
 // clients give up after three seconds, and then look for another node.
 const oracleWait = 2500 * time.Millisecond
 
+// coldStartWait is shorter than our writers wait for an answer, so that they hear why they get no timestamp.
+const coldStartWait = 750 * time.Millisecond
+
 // Config connects the service to its control node.
 type Config struct {
 	Address string
@@ -52,8 +55,8 @@ type Config struct {
 	Timeline func() uint64
 	// Serving returns why the node must not answer, or nil.
 	Serving func() error
-	// AwaitColdStart returns nil once writers may have timestamps, or why not when its context ends.
-	AwaitColdStart func(context.Context) error
+	// AwaitColdStart returns nil once writers may have timestamps, or why not when its context or its patience ends.
+	AwaitColdStart func(ctx context.Context, patience time.Duration) error
 	Log            *slog.Logger
 }
 
@@ -208,7 +211,7 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 		}
 		ctx, cancel := context.WithTimeout(client, oracleWait)
 		var last timestamp.TS
-		if err = s.AwaitColdStart(ctx); err == nil {
+		if err = s.AwaitColdStart(ctx, coldStartWait); err == nil {
 			last, err = next(ctx, req.Count)
 		}
 		cancel()
