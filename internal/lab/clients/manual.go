@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,6 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/metapb"
-	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
@@ -32,7 +31,7 @@ type manualTxn struct {
 	minCommit uint64        // Zero, as the Python client sends, or just above the start.
 	slack     time.Duration // How far ahead it asks its locks to live.
 	roundTrip time.Duration // Added to each of its requests.
-	era       uint64        // Stands for the timeline in which its primary was locked, or an earlier one.
+	era       uint64        // Stands for the timeline in which its time to live was last acknowledged.
 	err       error
 	unpin     func() // Nil until it is about to take a commit timestamp.
 }
@@ -107,15 +106,17 @@ func (t *manualTxn) prewrite(mutations ...mutation) {
 
 func (t *manualTxn) lock(m mutation) error {
 	req := t.prewriteOf(m)
-	if m.key == t.primary() && t.record.AliveUntil == 0 {
-		t.era = t.currentEra()
-	}
-	refusal, err := t.send.Prewrite(t.ctx, req)
+	var tried eras
+	refusal, err := tried.watch(t.send).Prewrite(t.ctx, req)
 	if refusal != nil {
 		err = errors.New(refusal.String())
 	}
 	if err == nil && m.key == t.primary() && t.record.AliveUntil == 0 { // A repeat changes nothing.
-		t.granted(req.LockTtl)
+		if tried.first == tried.last {
+			t.granted(req.LockTtl, tried.last)
+		} else {
+			t.heartbeat() // It is refused if the lock is from the earlier timeline.
+		}
 	}
 	return err
 }
@@ -133,17 +134,27 @@ func (t *manualTxn) prewriteOf(mutations ...mutation) *kvrpcpb.PrewriteRequest {
 	return req
 }
 
-// currentEra stands for the timeline in which the client last found the primary's range. It is 0 if that fails.
-func (t *manualTxn) currentEra() uint64 {
-	place, err := t.w.db.GetRegionCache().LocateKey(tikv.NewBackoffer(t.ctx, rawtxn.BackoffMillis), []byte(t.primary()))
-	if err != nil {
-		return 0
+// eras stand for the timelines to which a request was first and last sent. A store serves only its own.
+type eras struct{ first, last uint64 }
+
+func (e *eras) watch(send rawtxn.Sender) rawtxn.Sender {
+	return func(ctx context.Context, key string, build func(string) *tikvrpc.Request) (any, error) {
+		var tries []*tikvrpc.Request
+		reply, err := send(ctx, key, func(end string) *tikvrpc.Request {
+			tries = append(tries, build(end))
+			return tries[len(tries)-1]
+		})
+		for _, try := range tries { // One that was never sent has no epoch.
+			e.last = region.Era(try.GetRegionEpoch())
+			e.first = cmp.Or(e.first, e.last)
+		}
+		return reply, err
 	}
-	return region.Era(&metapb.RegionEpoch{Version: place.Region.GetVer()})
 }
 
 // granted notes that the store has acknowledged a time to live for the primary.
-func (t *manualTxn) granted(ttl uint64) {
+func (t *manualTxn) granted(ttl, era uint64) {
+	t.era = era
 	t.record.AliveUntil = max(t.record.AliveUntil, history.TS(t.start()>>logicalBits+ttl)<<logicalBits)
 }
 
@@ -164,8 +175,9 @@ func (t *manualTxn) live(d time.Duration) {
 // heartbeat ignores a refusal. If it is too late, the commit will say so.
 func (t *manualTxn) heartbeat() {
 	ttl := t.ttl()
-	if refusal, err := t.w.send.Heartbeat(t.ctx, t.primary(), t.start(), ttl); err == nil && refusal == nil {
-		t.granted(ttl)
+	var tried eras
+	if refusal, err := tried.watch(t.w.send).Heartbeat(t.ctx, t.primary(), t.start(), ttl); err == nil && refusal == nil {
+		t.granted(ttl, tried.last)
 	}
 }
 
@@ -189,7 +201,8 @@ func (t *manualTxn) commitAt(ts history.TS, patience time.Duration) (again bool)
 	t.record.CommitTS = ts
 	ctx, cancel := context.WithTimeout(t.ctx, patience)
 	defer cancel()
-	switch refusal, err := t.send.Commit(ctx, t.primary(), t.start(), uint64(ts)); {
+	var tried eras
+	switch refusal, err := tried.watch(t.send).Commit(ctx, t.primary(), t.start(), uint64(ts)); {
 	case err != nil:
 		t.record.Outcome, t.err = history.Unknown, err
 	case refusal == nil:
@@ -199,7 +212,7 @@ func (t *manualTxn) commitAt(ts history.TS, patience time.Duration) (again bool)
 	default:
 		t.err = errors.New(refusal.String())
 		// A new timeline ends every open transaction, whatever its time to live.
-		if now, err := t.w.timestamp(t.ctx); err == nil && t.currentEra() == t.era {
+		if now, err := t.w.timestamp(t.ctx); err == nil && tried.last == t.era {
 			t.record.EvictedBy = now
 		}
 	}
