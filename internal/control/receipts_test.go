@@ -3,7 +3,6 @@ package control_test
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,15 +25,12 @@ type countingStore struct {
 func startCountingStore(t *testing.T) *countingStore {
 	c := controltest.Start(t, controltest.Options{})
 	s := &countingStore{t: t, control: c.Nodes[0]}
-	s.link = must(uplink.New(uplink.Config{Addresses: c.Addresses(), Dial: controltest.Dial, Log: slog.New(slog.DiscardHandler), Stuck: func() error {
+	s.link = runLink(t, c, uplink.Config{Stuck: func() error {
 		if s.away.Load() {
 			return errors.New("the store is away")
 		}
 		return nil
-	}}))(t)
-	ended := make(chan error)
-	go func() { ended <- s.link.Run(t.Context()) }()
-	t.Cleanup(func() { <-ended })
+	}})
 	s.joined = must(s.link.Join(bounded(t), &pb.JoinRequest{Address: "127.0.0.1:1"}))(t)
 	s.report(10)
 	return s

@@ -36,7 +36,7 @@ For a running copy they are `TestATransactionDoesNotCommitWithoutALockThatARunni
 
 "No store can be right in both" was wrong. It rested on our own rule that a living transaction outlives a restart, and none of the thirteen promises asks for that.
 A store now rolls back every primary that began before the timeline, at its commit or heartbeat. The cost is a clean, retryable abort for the transactions that had locked all their keys when the cluster restarted.
-The writers' search for their locks became useless, and is gone. So is [the comparison with the fence](a-timeline-ended-a-primary-early.md). The check `living-spared` excuses a transaction only if its range's epoch shows a new timeline.
+The writers' search for their locks became useless, and is gone. So is [the comparison with the fence](a-timeline-ended-a-primary-early.md). The check `living-spared` excuses a transaction only if its commit was refused in another timeline than the one that acknowledged its time to live.
 
 `TestAStockClientDoesNotCommitWithoutALockThatARunningCopyLacks` closed its client twice and panicked, so it would have "failed as expected" even after the fix.
 Once mended, it showed one row of two, and it now passes. `TestARestartOfEveryNodeAbortsALockedTransactionCleanly` replaces the test that demanded the commit.

@@ -4,9 +4,13 @@
 
 **Cause.** Control kept the highest count that it had heard, and dropped a lower one in silence.
 
-**Fix.** Control ends the stream of a store whose count falls within one start. The store sets its data aside, and joins as a new store.
-We did not have it merely join again, since it could make up the count meanwhile. Control does not remember the accusation, because an old report can also arrive late on a stream that the store has left.
+**The first fix was worse than the bug.** Control ended the stream of a store whose count fell within one start, and the store set its data aside. It supposed that a late report could only be on a stream that the store had left.
+But a store has two live streams to a node that `--control` lists under two names. With such a list and pauses of control of 1.5 s, two of three sound stores gave up their disks in one run, and all three in another.
+A store also reports from two goroutines as it becomes ready and as it stops, so any restart could have done the same. And a restored store was not caught if it made up its count first.
 
-**Left.** The store is not caught if it makes up the count before control next hears it. A hash of all its earlier reports would catch that too, but not a restore that loses only what control had yet to hear.
+**Fix.** The store judges. It sends a random tag with each count, and remembers the last 16,384. Each notice shows it the highest pair that this control node has heard, and a store that never made that pair gives up its disk.
+No order of messages can accuse a sound store, and to make up the count does not make up the tag. Under the same pauses, no store gave up its disk.
 
-**Test.** `TestAStoreThatIsSetBackWithItsMemoryGivesUpItsDisk`.
+**Left.** Control keeps the tags only in memory, peers still compare only counts, and the store takes part in its ranges before its first notice. The README lists that as a known issue.
+
+**Tests.** `TestAStoreThatIsSetBackWithItsMemoryGivesUpItsDisk` and `internal/control/receipts_test.go`.

@@ -15,6 +15,12 @@
 | Make `status` and capture nodes wait too | They are needed to find out why stores are missing, and their timestamps name no transaction |
 
 **Cost.** After a cold start with slow clocks, writers wait for about as long as the outage lasted, or until the clocks are right. While most stores' clocks are ahead, they wait until those are corrected or overruled.
-While half of the stores are down and some range has no leader, a cold start also stops the writers of the other ranges.
+
+**What a review then found,** all since fixed:
+
+- With three of six stores down, a restart of control let none of 16 ranges take a write, where `ee6a5eae` served the 9 that had quorums. The wait for most stores now ends after five seconds if any range has a leader, and 8 of 16 took writes with another placement. A majority was never a proof, since the lost history may have run on the others.
+- `kv put` said only "context canceled", because control held its request for longer than the client waited. `status` gave no reason either.
+- `/v1/now` and a feed's default `from` did not wait. Capture's other timestamps still do not, so that feeds can resume.
+- By reading: a confirmation ended the wait up to 250 ms before the timestamps leapt. And the timeline's first timestamp came from the slow clocks, so a transaction of the lost history could still lock and commit.
 
 **Tests.** `internal/control/cold_start_test.go`. The earlier expected failure had no stores at all, so nothing could have passed it.

@@ -45,6 +45,8 @@ func (r Reading) judgeCheckpoint() verdict {
 		return verdict{"bad", "This control node has not heard of any range yet.", "It learns of each from the store that leads it."}
 	case r.Ranges == 0:
 		return verdict{"slow", "Waiting for stores.", fmt.Sprintf("The first range is created once three have joined; %d have.", len(r.Stores))}
+	case r.WritersWait != "":
+		return verdict{"bad", "Nothing commits.", "The reason is that " + r.WritersWait + "."}
 	case slowest == nil:
 		return verdict{"bad", "There is no feed, because no capture node is serving.",
 			"The stores keep their history, so consumers can resume once one starts."}

@@ -84,6 +84,7 @@ func TestVerdictNamesTheCause(t *testing.T) {
 		"good Nothing is holding":            func(*Reading) {},
 		"cannot reach the oracle":            func(r *Reading) { r.Oracle = "" },
 		"not serving: it waits for c:2.":     func(r *Reading) { r.Oracle, r.Waiting = "", "it waits for c:2" },
+		"control has restarted":              func(r *Reading) { r.WritersWait = "control has restarted" },
 		"Waiting for stores":                 func(r *Reading) { r.Ranges = 0 },
 		"no capture node is serving":         func(r *Reading) { r.Captures[0].Up = false },
 		"slow Capture node f:1 is 3.0 s":     func(r *Reading) { r.Captures[0].Checkpoint = ago(3400) },
