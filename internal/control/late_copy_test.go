@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -189,5 +190,29 @@ func TestALateRequestThatNamesNoCountRevivesNoConsumer(t *testing.T) {
 	check(t, link.DeleteConsumer(ctx, "billing.eu", nil))
 	if request() == nil || link.DeleteConsumer(ctx, "billing", nil) == nil || must(link.Consumer(ctx, "billing"))(t).Ts != uint64(earlier) {
 		t.Error("a copy of an earlier request has moved or deleted the new consumer")
+	}
+}
+
+// Control falls silent just after the second copy's answer.
+func TestADeletionIsNotRefusedBecauseItsOwnCopyCameFirst(t *testing.T) {
+	t.Parallel()
+	ctx, giveUp := context.WithCancel(bounded(t))
+	defer giveUp()
+	var deleted atomic.Bool
+	intercept := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		if method == pb.Control_DeleteHold_FullMethodName && invoke(ctx, method, req, reply, conn, opts...) == nil {
+			deleted.Store(true)
+		} else if method == pb.Control_ListHolds_FullMethodName && deleted.Load() {
+			giveUp()
+			return context.Canceled
+		}
+		return invoke(ctx, method, req, reply, conn, opts...)
+	}
+	link := runLink(t, controltest.Start(t, controltest.Options{}), uplink.Config{Dial: func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+		return controltest.Dial(address, append(opts, grpc.WithChainUnaryInterceptor(intercept))...)
+	}})
+	must(link.Ack(ctx, "billing", must(link.Timestamp(ctx))(t), nil))(t)
+	if err := link.DeleteConsumer(ctx, "billing", nil); err == nil || errors.As(err, new(*uplink.DeletionsError)) {
+		t.Errorf("got %v, want an unknown outcome", err)
 	}
 }

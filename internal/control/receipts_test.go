@@ -25,7 +25,7 @@ type countingStore struct {
 func startCountingStore(t *testing.T) *countingStore {
 	c := controltest.Start(t, controltest.Options{})
 	s := &countingStore{t: t, control: c.Nodes[0]}
-	s.link = runLink(t, c, uplink.Config{Stuck: func() error {
+	s.link = runLink(t, c, uplink.Config{Dial: controltest.Dial, Stuck: func() error {
 		if s.away.Load() {
 			return errors.New("the store is away")
 		}

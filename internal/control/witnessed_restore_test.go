@@ -13,7 +13,7 @@ import (
 
 // runLink runs a link to control until the test ends.
 func runLink(t *testing.T, c *controltest.Cluster, cfg uplink.Config) *uplink.Link {
-	cfg.Addresses, cfg.Dial, cfg.Log = c.Addresses(), controltest.Dial, slog.New(slog.DiscardHandler)
+	cfg.Addresses, cfg.Log = c.Addresses(), slog.New(slog.DiscardHandler)
 	link := must(uplink.New(cfg))(t)
 	var running sync.WaitGroup
 	running.Go(func() { _ = link.Run(t.Context()) })
@@ -32,7 +32,7 @@ func TestACaptureNodeThatOutlivesARestoreOfSnapshotsLosesNoConsumerInSilence(t *
 	now := n.Status().Now
 	restore := stopAndBackUp(t, n)
 	n.Start()
-	capture := runLink(t, c, uplink.Config{Cache: true})
+	capture := runLink(t, c, uplink.Config{Dial: controltest.Dial, Cache: true})
 	must(capture.Ack(ctx, "billing", now, nil))(t)
 	restore()
 	n.Start()

@@ -41,7 +41,8 @@ Two gaps were closed later: [a merged feed](a-merged-feed-brought-its-consumer-b
 
 **Requests without the field.** Nothing tells their late copies from new requests, so we first thought that nothing could be done. But both can be refused, if the refusal tells a sender that still waits how to go on.
 Control now remembers hashes of the last 4,096 deleted names, and a request without a count gets 409 for one of those. The count alone would not do, since a family shares it, and one deletion would break its siblings' plain acknowledgements.
-The name stays on the list when it is made again, or a late acknowledgement could advance the new consumer. The cost is one more step for a script that reuses a deleted name through `curl`. `TestALateRequestThatNamesNoCountRevivesNoConsumer` covers it.
+The name stays on the list when it is made again, or a late acknowledgement could advance the new consumer. The cost is that a script which reuses a deleted name through `curl` must send the count from then on. `TestALateRequestThatNamesNoCountRevivesNoConsumer` covers it.
+A first, plain deletion then got that 409 if its own hedged copy came first and control did not say in time that the name had gone. That is now a 503, as `TestADeletionIsNotRefusedBecauseItsOwnCopyCameFirst` checks.
 
 **Across a restore.** A restore sets the counts back with the consumers. A request that stayed on its way through it found its count again after the next deletion, and brought the consumer back.
 Now a deletion in any timeline but the first raises the count to at least 65,536 times the second in which that timeline began, which is past every count that was lost unless the clocks were set back too.
