@@ -68,6 +68,9 @@ So lag at the reference load fell by about two fifths. We had expected a commit'
 buys more turns, each with its frames and its sync, until the pacer's budget is spent. **Neither build carried 45,000, and the new one's lag p99 was worse in that overload.**
 We do not know whether the host or the change made it so. We did not search for the peak, or time changes 1 and 2 apart on real processes.
 
+A second series, at 38,000 a second, settled nothing, since the host withheld 82 to 140 core-seconds from each run. Two of the old build's runs and one of the new one's passed our limit of 22 s.
+The old build then committed 26,723 a second at a lag p99 of 269 ms, and the new one 32,658 at 279 and 23,964 at 329.
+
 ## What failed, and what we did not try
 
 - **Appending behind the library's back, and telling it later.** It reads the last index from our log, so we guessed that a heartbeat would bring it up to date.
