@@ -12,7 +12,7 @@ demo: build
 
 # These packages start clusters, wait on real time, or run thousands of seeds. Every other package is in the quick tier, so a new one is too.
 SLOW := client client/kv cmd/rangefeed docs integration.* \
-	$(addprefix internal/,capture capture/serve control control/oracle control/quorum node store store/tikv) \
+	$(addprefix internal/,backup/importer capture capture/serve control control/oracle control/quorum node store store/tikv) \
 	$(addprefix internal/lab/,bench cluster conformance demo fault hostile oddreaders released sim streamtest surge verify)
 IN_PROCESS = $(shell go list ./... | grep -vx $(patsubst %,-e 'github.com/rangefeed/rangefeed/%',$(SLOW)))
 

@@ -17,6 +17,7 @@ import (
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
+	"github.com/tikv/client-go/v2/txnkv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -130,17 +131,21 @@ func (f kvFlags) transact(do func(context.Context, *transaction.KVTxn) error) er
 	})
 }
 
-// attempts runs do in a transaction, and again if that conflicts with another, or the cluster restarts meanwhile.
-func (f kvFlags) attempts(ctx context.Context, do func(*transaction.KVTxn) error) error {
+func (f adminFlags) openKV(ctx context.Context) (*txnkv.Client, error) {
 	cfg := kv.Config{Control: *f.control}
 	if dir, err := certs.Open(*f.certs); err != nil {
-		return err
+		return nil, err
 	} else if dir != nil {
 		cfg.CA, cfg.Cert, cfg.Key = dir.Files()
 	}
 	connecting, cancel := context.WithTimeout(ctx, kvConnectTimeout)
 	defer cancel()
-	db, err := kv.Open(connecting, cfg)
+	return kv.Open(connecting, cfg)
+}
+
+// attempts runs do in a transaction, and again if that conflicts with another, or the cluster restarts meanwhile.
+func (f kvFlags) attempts(ctx context.Context, do func(*transaction.KVTxn) error) error {
+	db, err := f.openKV(ctx)
 	if err != nil {
 		return err
 	}

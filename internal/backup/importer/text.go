@@ -1,0 +1,139 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+)
+
+// maxLineBytes leaves room for the space that is dropped from the largest value.
+const maxLineBytes = 4 * change.MaxValueBytes
+
+const byteOrderMark = "\ufeff"
+
+// text returns the file without its byte order mark, or says why it is not text that can be read.
+func (f *File) text() (io.Reader, error) {
+	in := bufio.NewReaderSize(io.NewSectionReader(f.file, 0, f.info.Size()), 64<<10)
+	peeked, _ := in.Peek(in.Size()) // The reader meets any error again.
+	switch start := string(peeked); {
+	case strings.HasPrefix(start, "\x1f\x8b"), strings.HasPrefix(start, "PK\x03\x04"):
+		return nil, errors.New("the file is compressed, or is a workbook: unpack it, or save it as CSV")
+	case strings.HasPrefix(start, "PAR1\x15"):
+		return nil, errors.New("the file is Parquet: give --format parquet")
+	case strings.HasPrefix(start, "\xff\xfe"), strings.HasPrefix(start, "\xfe\xff"), strings.Contains(start[:min(4, len(start))], "\x00"):
+		return nil, errors.New("the file is UTF-16 or UTF-32: save it as UTF-8")
+	case strings.Contains(strings.TrimSpace(start), "\r") && !strings.Contains(start, "\n"):
+		return nil, errCarriageReturns
+	case strings.HasPrefix(start, byteOrderMark):
+		_, err := in.Discard(len(byteOrderMark))
+		return in, err
+	}
+	return in, nil
+}
+
+var errCarriageReturns = errors.New("the lines end in a carriage return (CR) alone: save the file with LF or CRLF")
+
+func (f *File) readJSONLines(emit emitter) error {
+	in, err := f.text()
+	if err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(in)
+	lines.Buffer(nil, maxLineBytes)
+	line, offset := 1, int64(0)
+	for ; lines.Scan(); line++ {
+		offset += int64(len(lines.Bytes())) + 1
+		if text := bytes.TrimSpace(lines.Bytes()); len(text) > 0 {
+			if err := emit(line, offset, bytes.Clone(text)); err != nil {
+				return err
+			}
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return f.errorAt(line, fmt.Errorf("it is too long, since a value may have %d bytes: put one object on each line", change.MaxValueBytes))
+	}
+	return lines.Err()
+}
+
+func (f *File) readCSV(emit emitter) error {
+	in, err := f.text()
+	if err != nil {
+		return err
+	}
+	records := csv.NewReader(in)
+	records.Comma, records.FieldsPerRecord = cmp.Or(f.options.Delimiter, ','), -1
+	var header []string
+	for {
+		cells, err := records.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return f.errorAt(bad.StartLine, fmt.Errorf("%w: check the quotes, or give --delimiter if %q does not separate the cells", bad.Err, records.Comma))
+		} else if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+			continue
+		}
+		line, _ := records.FieldPos(0)
+		if header == nil {
+			header = cells
+			if err := checkHeader(header, f.options.Key); err != nil {
+				return f.errorAt(line, err)
+			}
+		} else if value, err := csvObject(header, cells); err != nil {
+			return f.errorAt(line, err)
+		} else if err := emit(line, records.InputOffset(), value); err != nil {
+			return err
+		}
+	}
+}
+
+func checkHeader(header []string, key string) error {
+	for i, name := range header {
+		if _, err := appendText(nil, name); err != nil {
+			return err
+		} else if strings.Contains(name, "\r") {
+			return errCarriageReturns
+		} else if name != "" && slices.Contains(header[:i], name) {
+			return fmt.Errorf("the header names two columns %q", name)
+		}
+	}
+	if slices.Contains(header, key) {
+		return nil
+	}
+	advice := "the first line must name the columns, and --key one of them"
+	if i := strings.IndexAny(header[0], ",;\t|"); i >= 0 {
+		advice = fmt.Sprintf("if %[1]q separates the cells, give --delimiter %[1]q", header[0][i])
+	}
+	return fmt.Errorf("the header has no column %q, only %.40q: %s", key, header, advice)
+}
+
+func csvObject(header, cells []string) (out []byte, err error) {
+	if len(cells) != len(header) {
+		return nil, fmt.Errorf("the header has %d cells, but this row has %d", len(header), len(cells))
+	}
+	out = append(make([]byte, 0, 256), '{')
+	for i, name := range header {
+		if name == "" && cells[i] == "" {
+			continue // Spreadsheets save unused columns.
+		} else if name == "" {
+			return nil, fmt.Errorf("column %d has a value, but no name in the header", i+1)
+		}
+		if out, err = appendName(out, name); err != nil {
+			return nil, err
+		}
+		if out, err = appendText(out, cells[i]); err != nil {
+			return nil, err
+		}
+	}
+	return append(out, '}'), nil
+}
