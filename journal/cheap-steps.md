@@ -7,8 +7,9 @@ place of 85. We tried six of those changes one at a time. **None is in the produ
 Neither moves the lag of the reference load.
 
 Those two still need a clean `make quick` and `rangefeed verify`. One run of `verify --seed 4235822753`, with both and
-with bursts for Pebble, failed `returns-to-calm`: commits took 827 ms after the faults, and 186 ms before them. It
-shared three cores with other work, which is the likely cause, but we did not run the old code beside it.
+with bursts for Pebble, failed `returns-to-calm`: commits took 827 ms after the faults, and 186 ms before them. A second run,
+without bursts, failed `recovers`: transactions at the size limit did not get their locks in time. Both runs shared
+three cores with other work, which is the likely cause, but we did not run the old code beside them.
 
 All figures are from `rangefeed bench` on a VM with 32 AMD EPYC cores, on disk, with two-phase commits, and before
 followers learned to append without stepping Raft. The variants took turns in three rounds of 7 or 8 s. Every history
