@@ -28,6 +28,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [lock-limits](lock-limits.md): a hard limit on locks, and requests whose cost grew with what came before.
 - [split-and-merge](split-and-merge.md): splits without elections, and merges as two-phase commit.
 - [store-shape](store-shape.md): how `replica.Host` was taken apart, where Raft is drained, and why applying only lists its results.
+- [raft-path](raft-path.md): what etcd/raft costs the loop, steady followers that do without it, and one proposal for a range's writes of a turn.
+- [cheap-steps](cheap-steps.md): six small changes for speed, each measured alone and kept as a patch.
+- [sequenced-commits](sequenced-commits.md): a commit protocol whose locks hold no watermark. It is modelled, but not yet in the product.
 
 ## Control
 
@@ -88,6 +91,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [cluster-version](cluster-version.md): one number for all formats between nodes and on their disks.
 - [copied-directories](copied-directories.md): birth times, a restored cluster's new id, and declared losses.
 - [online-backup](online-backup.md): a backup's files, why the command drives the stores, and why a restore goes through Raft.
+- [import](import.md): why an import checks the whole file first, and resumes without a file of progress.
 
 ## Measuring and testing
 
@@ -107,6 +111,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
 - [races-and-planted-bugs](races-and-planted-bugs.md): the race detector, the planted bugs, fuzzing and fresh seeds, once more after the fixes.
 - [hunts](hunts.md): what independent testers have found in each part, and their leads.
+- [review-of-the-fault-model](review-of-the-fault-model.md): a model's review of what no program could detect, and of the tests that changed with it.
 - [test-tiers](test-tiers.md): the quick tier, the order of CI, and expected failures that name their symptom.
 - [writing-each-thing-once](writing-each-thing-once.md): one route cache, hedger, frame parser, memory account and throttle, and why lines rose.
 - [changes-up-to-ee6a5eae](changes-up-to-ee6a5eae.md): the changelog before the first release.

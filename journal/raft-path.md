@@ -71,6 +71,19 @@ We do not know whether the host or the change made it so. We did not search for 
 A second series, at 38,000 a second, settled nothing, since the host withheld 82 to 140 core-seconds from each run. Two of the old build's runs and one of the new one's passed our limit of 22 s.
 The old build then committed 26,723 a second at a lag p99 of 269 ms, and the new one 32,658 at 279 and 23,964 at 329.
 
+A third series alternated `a208261c` with `90051e4f` on 32 cores, for 12 s at the reference load and 10 s at 40,000 a second. Every history was clean.
+The host was busy in the first round, and quiet in the other two.
+
+| By round | Before | After |
+|---|---|---|
+| The reference load: lag p99, ms | 144, 83, 79 | 61, 54, 42 |
+| … commit p99, ms | 105, 58, 50 | 47, 43, 36 |
+| … stores' µs a commit | 764, 713, 695 | 735, 688, 660 |
+| Committed of 40,000 a second | 25,376, 31,400, 30,997 | 32,949, 39,955, 36,932 |
+| … lag p99, ms | 474, 172, 289 | 241, 76, 176 |
+
+So at this rate the lag is no worse in an overload. The new build carried all 40,000 only in the round whose warm-up did not fall behind.
+
 ## What failed, and what we did not try
 
 - **Appending behind the library's back, and telling it later.** It reads the last index from our log, so we guessed that a heartbeat would bring it up to date.
