@@ -84,12 +84,24 @@ The host was busy in the first round, and quiet in the other two.
 
 So at this rate the lag is no worse in an overload. The new build carried all 40,000 only in the round whose warm-up did not fall behind.
 
+Last we alternated `ee6a5eae` with `fa8fb4c7`, which has these changes, the store's new shape and the fixes for restores. The commands were `bench --duration 60s` and `bench --scenario rack-loss --duration 10s`.
+Every history was clean. The host withheld 383 core-seconds from the run with a star.
+
+| By round | `ee6a5eae` | `fa8fb4c7` |
+|---|---|---|
+| The reference load: lag p99, ms | 97, 66, 61 | 55, 39, 44 |
+| … commit p99, ms | 87, 52, 47 | 56, 36, 37 |
+| … stores' µs a commit | 729, 715, 697 | 695, 655, 678 |
+| … control's µs a commit | 103, 104, 103 | 105, 106, 109 |
+| A rack with 3,000 leaders falls silent: lag p99, ms | 610\*, 326, 336 | 312, 273, 319 |
+| … and returns | 461\*, 266, 265 | 126, 102, 84 |
+
 ## What failed, and what we did not try
 
 - **Appending behind the library's back, and telling it later.** It reads the last index from our log, so we guessed that a heartbeat would bring it up to date.
   But it caches where its unstable entries begin, and it panicked on the fourth seed. So a steady follower drops its `RawNode`, and makes a new one when it next needs Raft, as after a restart.
   That takes 104 allocations and took 25 µs on a crowded machine (`BenchmarkRestartRaft`). A store that loses a peer pays it for each range that the peer led and that has been written:
-  about 25 ms for 1,000 of them. We have not timed a failover with it.
+  about 25 ms for 1,000 of them. We feared a slower failover, but the lost rack above shows none.
 - **Ready without `AsyncStorageWrites`** would save the four messages. But `Advance` then counts the leader's own entries as synced, so it would have to wait for the disk. We did not try it.
 - **The same shortcut for leaders** would be our own rule for committing, which is what we decided against.
 - **Stepping groups side by side** was not built, for want of time.

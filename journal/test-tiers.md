@@ -26,3 +26,8 @@ A marked test that passes is still accepted, since several of these bugs are rac
 
 We ran the whole of CI beside eight other workloads, to find breaks early. At a load average of 500, control nodes took ten seconds to start, and 35 tests had failed before we gave up.
 We could not tell a break from a timeout, and the run slowed everything else. On a shared machine, run one package at a time.
+
+## The whole run
+
+At `fa8fb4c7`, on 32 quiet cores, `.ci/run` took 1,959 s. The stages that run in turn were the linter (20 s), `make test` (383), `test-awake` (1,234), `test-overload` (287) and the comparison (24).
+The downloads (59), the sleeper (651) and the race detector (1,047) ran beside them. In `test-awake`, the fault runs took 684 s beside the other integration tests, and the heavy tests most of the rest, so those are the next to overlap.
