@@ -39,7 +39,25 @@ func (f *File) readParquet(emit emitter) (err error) {
 	return nil
 }
 
+// checkDictionaries reads each column's first page, which verifies the checksum of the dictionary before it.
+// The library's reader of rows loads dictionaries without that check.
+func checkDictionaries(group parquet.RowGroup) error {
+	for _, chunk := range group.ColumnChunks() {
+		pages := chunk.Pages()
+		page, err := pages.ReadPage()
+		parquet.Release(page)
+		pages.Close()
+		if err != nil && err != io.EOF {
+			return err
+		}
+	}
+	return nil
+}
+
 func readGroup(group parquet.RowGroup, visit func(columns) error) error {
+	if err := checkDictionaries(group); err != nil {
+		return fmt.Errorf("a page of the file cannot be read: %w", err)
+	}
 	rows, buffer := group.Rows(), make([]parquet.Row, 64)
 	defer rows.Close()
 	var c columns
