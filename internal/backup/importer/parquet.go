@@ -55,6 +55,9 @@ func checkDictionaries(group parquet.RowGroup) error {
 }
 
 func readGroup(group parquet.RowGroup, visit func(columns) error) error {
+	if group.NumRows() == 0 {
+		return nil // Arrow gives an empty group no pages.
+	}
 	if err := checkDictionaries(group); err != nil {
 		return fmt.Errorf("a page of the file cannot be read: %w", err)
 	}
