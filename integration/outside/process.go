@@ -6,11 +6,12 @@ package outside
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -26,9 +27,16 @@ const (
 
 // Root returns a path under the repository's root.
 func Root(elem ...string) string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(append([]string{filepath.Dir(file), "..", ".."}, elem...)...)
+	return filepath.Join(append([]string{root()}, elem...)...)
 }
+
+var root = sync.OnceValue(func() string {
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/rangefeed/rangefeed").Output()
+	if err != nil {
+		panic(fmt.Sprintf("cannot find the repository from the working directory: %v", err))
+	}
+	return strings.TrimSpace(string(out))
+})
 
 // Fetched returns a path under the directory that fetch.sh fills.
 func Fetched(elem ...string) string {
