@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -107,8 +108,11 @@ func count(answers []change.Block) (n int) {
 }
 
 // As at Harborline, each change of the gap lies in a block of its own among old rows, and they were
-// written as fast as the disk reads one block after another.
-func TestAGapThatLiesHoursBackIsReadFasterThanItGrows(t *testing.T) {
+// written as fast as the disk reads one block after another. The clock is simulated, so only the
+// disk and the budget's rests take time. The count of reads bounds the work.
+func TestAGapThatLiesHoursBackIsReadFasterThanItGrows(t *testing.T) { synctest.Test(t, readAnOldGap) }
+
+func readAnOldGap(t *testing.T) {
 	const ranges, rows, changesPerRange, latency = 64, 1000, 4, 10 * time.Millisecond
 	const gap = ranges * changesPerRange * latency
 	s, random, value := newStore(t, ranges), rand.NewChaCha8([32]byte{}), make([]byte, 250)
@@ -132,7 +136,7 @@ func TestAGapThatLiesHoursBackIsReadFasterThanItGrows(t *testing.T) {
 	changes := count(s.scan(from, from.Add(gap), 0))
 	took, reads := time.Since(began), s.reads.Load()
 	t.Logf("a gap of %s took %s and %d reads", gap, took, reads)
-	if changes != ranges*changesPerRange || reads < int64(changes) {
+	if changes != ranges*changesPerRange || reads < int64(changes) || reads > int64(changes)*5/4 {
 		t.Fatalf("%d changes were found in %d reads", changes, reads)
 	}
 	if took > gap/2 {
