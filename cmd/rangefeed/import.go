@@ -40,6 +40,7 @@ If the command is interrupted, run it again: it skips the rows that are there.`,
 	f.StringVar(&o.Format, "format", "", "the file's `FORMAT`: jsonl, csv or parquet (default: by its name)")
 	f.BoolVar(&o.KeepLast, "keep-last", false, "where rows have the same key, import the last instead of refusing the file")
 	delimiter := f.String("delimiter", "", "the `CHARACTER` between the cells of CSV, or \\t (default: a comma, or a tab in a .tsv file)")
+	f.StringVar(&o.Quotes, "quotes", "", "what double quotes `MEAN` in CSV: csv, if they enclose cells, or text (default: csv, unless that is in doubt)")
 	require(cmd, "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := chooseImportFormat(cmd, &o, args[0], *delimiter); err != nil {
@@ -70,7 +71,7 @@ func chooseImportFormat(cmd *cobra.Command, o *importer.Options, path, delimiter
 	extension := strings.ToLower(filepath.Ext(path))
 	switch o.Format = cmp.Or(o.Format, importFormats[extension]); o.Format {
 	case importer.JSONLines, importer.Parquet:
-		return refuseUnused(cmd, "unless the file is CSV", "delimiter")
+		return refuseUnused(cmd, "unless the file is CSV", "delimiter", "quotes")
 	case importer.CSV:
 		if delimiter == `\t` || delimiter == "" && extension == ".tsv" {
 			delimiter = "\t"
@@ -78,6 +79,9 @@ func chooseImportFormat(cmd *cobra.Command, o *importer.Options, path, delimiter
 		characters := []rune(cmp.Or(delimiter, ","))
 		if len(characters) != 1 || strings.ContainsAny(delimiter, "\"\r\n") {
 			return usageErrorf("--delimiter must be one character, and not a quote or a line break")
+		}
+		if o.Quotes != "" && o.Quotes != importer.QuotesEnclose && o.Quotes != importer.QuotesAreText {
+			return usageErrorf("--quotes must be csv or text")
 		}
 		o.Delimiter = characters[0]
 		return nil

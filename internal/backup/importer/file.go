@@ -20,6 +20,12 @@ const (
 	Parquet   = "parquet"
 )
 
+// What double quotes mean in CSV.
+const (
+	QuotesEnclose = "csv"
+	QuotesAreText = "text"
+)
+
 // A row is what one record of the file becomes.
 type row struct {
 	key, value []byte

@@ -62,14 +62,43 @@ func TestRowsKeepTheirTextAndDigits(t *testing.T) {
 	} {
 		f, err := open(t, c.content, Options{Format: c.format})
 		must(t, err)
-		var got string
-		must(t, f.each(t.Context(), func(uint64) {}, func(r row) error {
-			got += string(r.key) + " " + string(r.value) + ";"
-			return nil
-		}))
-		if got != c.want {
+		if got := rowsOf(t, f); got != c.want {
 			t.Errorf("%s gave\n%s\nwant\n%s", c.format, got, c.want)
 		}
+	}
+}
+
+func rowsOf(t *testing.T, f *File) (rows string) {
+	must(t, f.each(t.Context(), func(uint64) {}, func(r row) error {
+		rows += string(r.key) + " " + string(r.value) + ";"
+		return nil
+	}))
+	return rows
+}
+
+func TestStrayQuotesDoNotJoinRows(t *testing.T) {
+	const doubtful = "id\tn\r\n1\t\"big\r\n2\t5\"\r\n"
+	if _, err := open(t, doubtful, Options{Format: CSV, Delimiter: '\t'}); err == nil || !strings.Contains(err.Error(), "line 2: a quoted cell runs over") {
+		t.Errorf("a file that reads well both ways gave %v", err)
+	}
+	for _, c := range []struct{ quotes, content, want string }{
+		{QuotesAreText, doubtful, `p/1 {"id":"1","n":"\"big"};p/2 {"id":"2","n":"5\""};`},
+		{QuotesEnclose, doubtful, `p/1 {"id":"1","n":"big\n2\t5"};`},
+		{"", "id\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
+	} {
+		f, err := open(t, c.content, Options{Format: CSV, Delimiter: '\t', Quotes: c.quotes})
+		must(t, err)
+		if got := rowsOf(t, f); got != c.want {
+			t.Errorf("with quotes %q, %q gave %s", c.quotes, c.content, got)
+		}
+	}
+}
+
+func TestAnEmptyFileOfArrowsIsNotCalledDamaged(t *testing.T) {
+	content, err := os.ReadFile("testdata/empty.parquet")
+	must(t, err)
+	if _, err := open(t, string(content), Options{Format: Parquet}); err == nil || !strings.Contains(err.Error(), "no rows") {
+		t.Errorf("it gave %v", err)
 	}
 }
 

@@ -28,6 +28,8 @@ const (
 type Options struct {
 	Format    string // JSONLines, CSV or Parquet.
 	Delimiter rune   // Separates the cells of CSV. Default: a comma.
+	// Quotes is QuotesEnclose or QuotesAreText. By default they enclose cells, and a file that reads well both ways is refused.
+	Quotes string
 	// A row's key is Prefix, followed by the text of its field Key.
 	Key, Prefix string
 	// KeepLast lets the last row with each key win. Without it, a repeated key is an error.

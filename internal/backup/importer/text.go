@@ -41,7 +41,8 @@ func (f *File) text() (io.Reader, error) {
 
 var errCarriageReturns = errors.New("the lines end in a carriage return (CR) alone: save the file with LF or CRLF")
 
-func (f *File) readJSONLines(emit emitter) error {
+// eachLine visits the lines that are not blank. Their text is valid only during the call.
+func (f *File) eachLine(visit func(line int, offset int64, text []byte) error) error {
 	in, err := f.text()
 	if err != nil {
 		return err
@@ -51,50 +52,87 @@ func (f *File) readJSONLines(emit emitter) error {
 	line, offset := 1, int64(0)
 	for ; lines.Scan(); line++ {
 		offset += int64(len(lines.Bytes())) + 1
-		if text := bytes.TrimSpace(lines.Bytes()); len(text) > 0 {
-			if err := emit(line, offset, bytes.Clone(text)); err != nil {
+		if len(bytes.TrimSpace(lines.Bytes())) > 0 {
+			if err := visit(line, offset, lines.Bytes()); err != nil {
 				return err
 			}
 		}
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return f.errorAt(line, fmt.Errorf("it is too long, since a value may have %d bytes: put one object on each line", change.MaxValueBytes))
+		return f.errorAt(line, fmt.Errorf("it is too long, since a value may have %d bytes: put one row on each line", change.MaxValueBytes))
 	}
 	return lines.Err()
 }
 
+func (f *File) readJSONLines(emit emitter) error {
+	return f.eachLine(func(line int, offset int64, text []byte) error {
+		return emit(line, offset, bytes.Clone(bytes.TrimSpace(text)))
+	})
+}
+
 func (f *File) readCSV(emit emitter) error {
-	in, err := f.text()
-	if err != nil {
-		return err
-	}
-	records := csv.NewReader(in)
-	records.Comma, records.FieldsPerRecord = cmp.Or(f.options.Delimiter, ','), -1
 	var header []string
-	for {
-		cells, err := records.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return f.errorAt(bad.StartLine, fmt.Errorf("%w: check the quotes, or give --delimiter if %q does not separate the cells", bad.Err, records.Comma))
-		} else if err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	visit := func(line int, offset int64, cells []string) error {
 		if !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
-			continue
+			return nil
 		}
-		line, _ := records.FieldPos(0)
 		if header == nil {
 			header = cells
 			if err := checkHeader(header, f.options.Key); err != nil {
 				return f.errorAt(line, err)
 			}
-		} else if value, err := csvObject(header, cells); err != nil {
+			return nil
+		}
+		value, err := csvObject(header, cells)
+		if err != nil {
 			return f.errorAt(line, err)
-		} else if err := emit(line, records.InputOffset(), value); err != nil {
+		}
+		return emit(line, offset, value)
+	}
+	delimiter := cmp.Or(f.options.Delimiter, ',')
+	if f.options.Quotes == QuotesAreText {
+		return f.eachLine(func(line int, offset int64, text []byte) error {
+			return visit(line, offset, strings.Split(string(text), string(delimiter)))
+		})
+	}
+	return f.eachQuotedRecord(delimiter, visit)
+}
+
+func (f *File) eachQuotedRecord(delimiter rune, visit func(line int, offset int64, cells []string) error) error {
+	in, err := f.text()
+	if err != nil {
+		return err
+	}
+	records := csv.NewReader(in)
+	records.Comma, records.FieldsPerRecord = delimiter, -1
+	for {
+		cells, err := records.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return f.errorAt(bad.StartLine, fmt.Errorf("%w: check the quotes, or give --quotes text if they are part of the cells, "+
+				"or --delimiter if %q does not separate those", bad.Err, delimiter))
+		} else if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		line, _ := records.FieldPos(0)
+		if delimiter != ',' && f.options.Quotes == "" && mayBeSeveralRows(cells, delimiter) {
+			return f.errorAt(line, errors.New("a quoted cell runs over lines that could be rows of their own: "+
+				"give --quotes text if the quotes are part of the cells, or --quotes csv if they enclose one"))
+		}
+		if err := visit(line, records.InputOffset(), cells); err != nil {
 			return err
 		}
 	}
+}
+
+// mayBeSeveralRows reports whether a cell has just the delimiters that it would have if two stray quotes had
+// joined whole rows. Files with tabs or bars are often written without any quoting.
+func mayBeSeveralRows(cells []string, delimiter rune) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool {
+		breaks := strings.Count(cell, "\n")
+		return breaks > 0 && strings.Count(cell, string(delimiter)) == breaks*(len(cells)-1)
+	})
 }
 
 func checkHeader(header []string, key string) error {
