@@ -32,9 +32,11 @@ const (
 	None Cluster = iota
 	// First is the first cluster version.
 	First
+	// Sequenced adds sequenced commits: their locks, signatures and entries, and the stores' sessions with the oracle.
+	Sequenced
 
 	// Latest is the newest version that this binary supports.
-	Latest = First
+	Latest = Sequenced
 )
 
 // A Range is the versions from Oldest to Newest, inclusive.
