@@ -1,0 +1,189 @@
+package sequence
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// The stores share totalWindow unanswered votes, within these bounds for each.
+	totalWindow, minWindow, maxWindow = 1 << 18, 256, 1 << 14
+	// maxBatch bounds the transactions that one step stamps.
+	maxBatch = 1 << 15
+	// While any vote is unanswered, its store needs fences, and a sign of life. It gets them at least so often.
+	waitingFenceGap, heartbeatGap = 5 * time.Millisecond, 25 * time.Millisecond
+)
+
+var errBadVote = errors.New("a store has sent a malformed vote, or more votes than its window")
+
+// batchGap returns the least time between two batches of answers. It keeps the oracle to 40,000 messages a second.
+func batchGap(stores int) time.Duration {
+	n := time.Duration(stores)
+	return max(min(n*200*time.Microsecond, 10*time.Millisecond), n*25*time.Microsecond, 200*time.Microsecond)
+}
+
+// fenceGap returns the least time between two fences. Each costs every store a round of probes, and a message to every capture node.
+func fenceGap(stores int) time.Duration {
+	n := time.Duration(stores)
+	return max(min(n*500*time.Microsecond, 50*time.Millisecond), n*125*time.Microsecond)
+}
+
+// VoteGap returns the least time between two of a store's messages. It keeps all stores to 50,000 a second.
+func VoteGap(stores int) time.Duration {
+	n := time.Duration(stores)
+	return max(min(n*50*time.Microsecond, 5*time.Millisecond), n*20*time.Microsecond).Truncate(time.Millisecond)
+}
+
+// An Office is one epoch of the oracle.
+type Office interface {
+	// WantRound returns the number of a round that begins after the call. A round confirms that no later epoch has begun.
+	WantRound() uint64
+	// Confirmed returns the latest round that has ended.
+	Confirmed() uint64
+	// Take returns the last of count consecutive timestamps, or false if it cannot at present.
+	Take(count uint32) (last timestamp.TS, ok bool)
+}
+
+// A Sequencer is the oracle's end of all sessions of one epoch. S names a session. It keeps nothing durable.
+type Sequencer[S comparable] struct {
+	office   Office
+	seats    map[S]*seat
+	sessions []S // In the order in which they opened.
+	tally    tally
+	ready    []*ballot // Every part is in favour.
+
+	sentAt, fencedAt time.Duration
+	unfenced         bool // There has been a stamp since the last fence.
+}
+
+// A seat is one session's state.
+type seat struct {
+	tickets    uint64
+	unanswered int
+	answers    []Answer // Yet to be sent.
+	sentAt     time.Duration
+	// marks ascend, and only the first may have a round that is confirmed.
+	marks []mark
+}
+
+// A mark is a store's, with a round that began after it arrived.
+type mark struct{ number, round uint64 }
+
+// NewSequencer returns a Sequencer with no sessions.
+func NewSequencer[S comparable](office Office) *Sequencer[S] {
+	return &Sequencer[S]{office: office, seats: map[S]*seat{}, tally: tally{open: map[Name]*ballot{}}}
+}
+
+// Open begins a session.
+func (q *Sequencer[S]) Open(s S) { q.seats[s], q.sessions = &seat{}, append(q.sessions, s) }
+
+// Close ends a session. Its votes still count, since its store finds out their outcomes from the other parts.
+func (q *Sequencer[S]) Close(s S) {
+	delete(q.seats, s)
+	q.sessions = slices.DeleteFunc(q.sessions, func(other S) bool { return other == s })
+}
+
+// Hear takes a session's next message. After an error, the caller must close the session.
+func (q *Sequencer[S]) Hear(from S, m *Up, now time.Duration) error {
+	s := q.seats[from]
+	if s == nil {
+		return nil
+	}
+	malformed := func(v Vote) bool { return v.Index >= v.Count || v.Count > MaxParts || v.Mark > m.Mark }
+	if s.unanswered+len(m.Votes) > maxWindow || slices.ContainsFunc(m.Votes, malformed) {
+		return errBadVote
+	}
+	if n := len(s.marks); n == 0 || m.Mark > s.marks[n-1].number {
+		s.marks = append(s.marks, mark{m.Mark, q.office.WantRound()})
+		for confirmed := q.office.Confirmed(); len(s.marks) > 1 && s.marks[1].round <= max(confirmed, s.marks[0].round); {
+			s.marks = s.marks[1:]
+		}
+	}
+	if s.unanswered == 0 {
+		s.sentAt = now
+	}
+	for _, v := range m.Votes {
+		i, _ := slices.BinarySearchFunc(s.marks, v.Mark, func(k mark, number uint64) int { return cmp.Compare(k.number, number) })
+		if b := q.tally.add(voter{s, s.tickets}, v, m.Floor, s.marks[i].round, now); b != nil {
+			q.ready = append(q.ready, b)
+		}
+		s.tickets++
+	}
+	s.unanswered += len(m.Votes)
+	return nil
+}
+
+// Step sends what is due. It returns how soon to call it again, or zero if nothing is under way.
+// Call it also after Hear, and when a round is confirmed.
+func (q *Sequencer[S]) Step(now time.Duration, send func(S, *Down)) (again time.Duration) {
+	stores := len(q.sessions)
+	gap := batchGap(stores)
+	if wait := q.sentAt + gap - now; wait > 0 {
+		return wait
+	}
+	q.tally.expire(now)
+	waiting := slices.ContainsFunc(q.sessions, func(s S) bool { return q.seats[s].unanswered > 0 })
+	if !waiting && !q.unfenced && len(q.ready) == 0 {
+		return 0
+	}
+	fence, inOffice := q.stamp()
+	if !inOffice { // It falls silent, and the stores look elsewhere.
+		return max(gap, waitingFenceGap)
+	}
+	if now >= q.fenceDue() {
+		q.fencedAt, q.unfenced = now, false
+	} else {
+		fence = 0
+	}
+	window := min(max(totalWindow/max(stores, 1), minWindow), maxWindow)
+	for _, name := range q.sessions {
+		if s := q.seats[name]; fence != 0 || len(s.answers) > 0 || s.unanswered > 0 && now-s.sentAt >= heartbeatGap {
+			m := &Down{Answers: s.answers, Fence: fence, Window: window}
+			s.unanswered, s.answers, s.sentAt, q.sentAt = s.unanswered-len(s.answers), nil, now, now
+			send(name, m)
+		}
+	}
+	return max(min(q.fenceDue()-now, heartbeatGap), gap)
+}
+
+func (q *Sequencer[S]) fenceDue() time.Duration {
+	if q.unfenced {
+		return q.fencedAt + fenceGap(len(q.sessions))
+	}
+	return q.fencedAt + max(fenceGap(len(q.sessions)), waitingFenceGap)
+}
+
+// AwaitsRound reports whether some transaction lacks only the confirmation of its round.
+func (q *Sequencer[S]) AwaitsRound() bool { return len(q.ready) > 0 }
+
+// stamp answers the ballots whose rounds are confirmed, and returns a fence above their stamps.
+func (q *Sequencer[S]) stamp() (fence timestamp.TS, ok bool) {
+	confirmed, due := q.office.Confirmed(), 0
+	for _, b := range q.ready {
+		if b.round <= confirmed && due < maxBatch {
+			due++
+		}
+	}
+	if fence, ok = q.office.Take(uint32(due) + 1); !ok {
+		return 0, false
+	}
+	q.ready = slices.DeleteFunc(q.ready, func(b *ballot) bool {
+		if b.round > confirmed || due == 0 {
+			return false
+		}
+		// A floor is too high if a store has heard of a later epoch, or if the writer has made up its start.
+		if commit := fence - timestamp.TS(due); commit > b.floor {
+			b.answer(commit)
+			q.unfenced = true
+		} else {
+			b.drop()
+		}
+		due--
+		return true
+	})
+	return fence, true
+}

@@ -1,0 +1,190 @@
+package sequence
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// A session is given up after a silence of silenceFactor times the longest recent one, within these bounds. The least
+	// is well under the time in which another node becomes the oracle, so parts in doubt are settled before that one serves.
+	minSilence, maxSilence, silenceFactor = 150 * time.Millisecond, 3 * time.Second, 3
+	// A vote that could not be sent for so long never is. That outlasts a failover.
+	maxUnsent = time.Second
+)
+
+// The errors of Admit.
+var (
+	ErrNoSession  = errors.New("the store has no session with the oracle")
+	ErrWindowFull = errors.New("too many votes await the oracle's answer")
+)
+
+// A Session is a store's end of its sessions with the oracle, one after another. T is what the store keeps with a vote.
+// The zero value has no session.
+type Session[T any] struct {
+	open   bool
+	window int
+
+	mark, sentMark uint64
+	unsent         []cast[T]
+	// sent has the votes from ticket first on. The first is unanswered, and their floors never fall.
+	sent       []cast[T]
+	first      uint64
+	unanswered int
+	fence      timestamp.TS
+
+	// The oracle has owed a message since quietSince. Silent has seen silence of that time pass, up to checkedAt.
+	quietSince, checkedAt, silence time.Duration
+	silences                       peak
+}
+
+// A cast is a vote with what the store keeps for it.
+type cast[T any] struct {
+	Vote
+	kept     T
+	at       time.Duration
+	floor    timestamp.TS
+	answered bool
+}
+
+// Open begins a session. The last one must have been closed.
+func (s *Session[T]) Open(now time.Duration) {
+	s.open, s.window, s.quietSince = true, max(s.window, minWindow), now
+}
+
+// Close ends the session, and returns the votes that were sent and not answered. Their
+// outcomes are in doubt. Votes that were not sent wait for the next session.
+func (s *Session[T]) Close() (voted []T) {
+	for _, c := range s.sent {
+		if !c.answered && !c.Against {
+			voted = append(voted, c.kept)
+		}
+	}
+	s.open, s.sent, s.first, s.unanswered, s.fence, s.silence = false, nil, 0, 0, 0, 0
+	return voted
+}
+
+// Admit returns nil if a new part may be locked.
+func (s *Session[T]) Admit(time.Duration) error {
+	switch {
+	case !s.open:
+		return ErrNoSession
+	case s.Pending() >= s.window:
+		return ErrWindowFull
+	}
+	return nil
+}
+
+// Pending returns how many votes have yet to be sent or answered.
+func (s *Session[T]) Pending() int { return s.unanswered + len(s.unsent) }
+
+// Mark returns a mark that the oracle will get after this call. Take one as each part arrives.
+func (s *Session[T]) Mark() uint64 {
+	s.mark = s.sentMark + 1
+	return s.mark
+}
+
+// Vote queues the vote of a part that is locked. Receive, Close or Expire later returns kept, exactly once.
+func (s *Session[T]) Vote(p Part, mark uint64, kept T, now time.Duration) {
+	s.unsent = append(s.unsent, cast[T]{Vote: Vote{Part: p, Mark: mark}, kept: kept, at: now})
+}
+
+// Refuse queues a vote against, if there is room. That only spares the other parts their wait.
+func (s *Session[T]) Refuse(p Part, now time.Duration) {
+	if p.Count > 1 && s.Admit(now) == nil {
+		s.unsent = append(s.unsent, cast[T]{Vote: Vote{Part: p, Against: true}, at: now})
+	}
+}
+
+// Flush returns the next message to send, or nil. No read or watermark of the store may have passed floor, which must never fall.
+func (s *Session[T]) Flush(floor timestamp.TS, now time.Duration) *Up {
+	n := max(min(len(s.unsent), s.window-s.unanswered), 0)
+	// Votes wait once the oracle is late, since those that are sent will be in doubt if it has failed.
+	if !s.open || n == 0 && s.mark == s.sentMark || s.unanswered > 0 && now-s.quietSince > s.patience(now)/silenceFactor {
+		return nil
+	}
+	if s.unanswered == 0 {
+		s.quietSince, s.silence = now, 0
+	}
+	m := &Up{Mark: s.mark, Floor: floor, Votes: make([]Vote, n)}
+	for i, c := range s.unsent[:n] {
+		m.Votes[i], c.floor = c.Vote, floor
+		s.sent = append(s.sent, c)
+	}
+	s.dropUnsent(n)
+	s.sentMark, s.unanswered = s.mark, s.unanswered+n
+	return m
+}
+
+func (s *Session[T]) dropUnsent(n int) {
+	left := copy(s.unsent, s.unsent[n:])
+	clear(s.unsent[left:])
+	s.unsent = s.unsent[:left]
+}
+
+// Receive takes the session's next message, and calls answer for each vote in favour that it answers.
+// The commit timestamp is zero for a vote that was dropped.
+func (s *Session[T]) Receive(m *Down, now time.Duration, answer func(kept T, commit timestamp.TS)) {
+	if s.unanswered > 0 {
+		s.silences.observe(now-s.quietSince, now)
+	}
+	s.quietSince, s.silence, s.window = now, 0, max(m.Window, minWindow)
+	for _, a := range m.Answers {
+		i := a.Ticket - s.first
+		if i >= uint64(len(s.sent)) || s.sent[i].answered {
+			continue
+		}
+		c := s.sent[i]
+		s.sent[i] = cast[T]{answered: true}
+		if s.unanswered--; !c.Against {
+			answer(c.kept, a.Commit)
+		}
+	}
+	for len(s.sent) > 0 && s.sent[0].answered {
+		s.sent, s.first = s.sent[1:], s.first+1
+	}
+	s.fence = max(s.fence, m.Fence)
+}
+
+// Limit returns the highest timestamp, up to the highest fence heard, that is below every stamp that the store has yet to receive.
+func (s *Session[T]) Limit(heard timestamp.TS) timestamp.TS {
+	if s.unanswered == 0 {
+		return heard
+	}
+	return min(heard, max(s.fence, s.sent[0].floor))
+}
+
+// Expire returns the votes that have waited too long to be sent. They never will be, so their parts can roll back.
+func (s *Session[T]) Expire(now time.Duration) (expired []T) {
+	n, limit := 0, maxUnsent+s.patience(now)
+	for ; n < len(s.unsent) && now-s.unsent[n].at > limit; n++ {
+		if c := s.unsent[n]; !c.Against {
+			expired = append(expired, c.kept)
+		}
+	}
+	if n > 0 {
+		s.dropUnsent(n)
+	}
+	return expired
+}
+
+// Silent reports whether the oracle has owed a message for so long that the session should be closed. Call it at every tick.
+// One call counts for at most half of that time: a store that was itself stalled must first read what has arrived.
+func (s *Session[T]) Silent(now time.Duration) bool {
+	if s.unanswered == 0 {
+		return false
+	}
+	patience := s.patience(now)
+	s.silence += min(now-max(s.checkedAt, s.quietSince), patience/2)
+	if s.checkedAt = now; s.silence <= patience {
+		return false
+	}
+	s.silences.observe(s.silence, now)
+	return true
+}
+
+func (s *Session[T]) patience(now time.Duration) time.Duration {
+	return min(max(silenceFactor*s.silences.get(now), minSilence), maxSilence)
+}

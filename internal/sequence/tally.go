@@ -1,0 +1,110 @@
+package sequence
+
+import (
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// A transaction is dropped once a part is lateFactor times as late as is usual, within these bounds.
+	minLate, maxLate, lateFactor = 500 * time.Millisecond, 5 * time.Second, 8
+	// A drop is remembered for so long, so that a part that comes late is not kept locked while it waits for the others.
+	dropMemory = 20 * time.Second
+	// maxDrops bounds the drops that are remembered. The oldest are forgotten first, which costs only that wait.
+	maxDrops = 1 << 17
+)
+
+// A voter is where an answer goes.
+type voter struct {
+	seat   *seat
+	ticket uint64
+}
+
+// A ballot is the votes of one transaction.
+type ballot struct {
+	name   Name
+	count  uint8
+	heard  uint64  // A bit for each part.
+	voters []voter // Those that have yet to be answered.
+	// The stamp must be above floor, and wait until round is confirmed.
+	floor timestamp.TS
+	round uint64
+	began time.Duration
+
+	dropped, closed bool
+	room            [3]voter
+}
+
+// A tally counts votes, and forgets a transaction once it has heard all its parts.
+type tally struct {
+	open map[Name]*ballot
+	// Each open ballot is in one of these, by age. They also have some that have closed.
+	young, drops []*ballot
+	// spread is the mean time from a transaction's first vote to its last.
+	spread  time.Duration
+	spreads peak
+}
+
+// add counts a vote, and returns its ballot if every part is now in favour.
+func (t *tally) add(from voter, v Vote, floor timestamp.TS, round uint64, now time.Duration) *ballot {
+	b := t.open[v.Name]
+	if b == nil {
+		b = &ballot{name: v.Name, count: v.Count, floor: v.Start, round: round, began: now}
+		if b.voters = b.room[:0]; v.Count > 1 {
+			t.open[v.Name], t.young = b, append(t.young, b)
+		}
+	}
+	b.voters = append(b.voters, from)
+	if b.dropped || v.Against || v.Count != b.count || b.heard&(1<<v.Index) != 0 {
+		b.drop()
+	}
+	b.heard, b.floor, b.round = b.heard|1<<v.Index, max(b.floor, floor), min(b.round, round)
+	if b.heard != 1<<b.count-1 {
+		return nil
+	}
+	if b.count > 1 {
+		t.close(b)
+		// A few stragglers must not make everything wait, so one transaction moves the mean only a little.
+		t.spread += (min(now-b.began, 4*t.spread+time.Millisecond) - t.spread) / 64
+		t.spreads.observe(t.spread, now)
+	}
+	if b.dropped {
+		return nil
+	}
+	return b
+}
+
+func (t *tally) close(b *ballot) {
+	if !b.closed {
+		b.closed = true
+		delete(t.open, b.name)
+	}
+}
+
+func (b *ballot) drop() {
+	b.dropped = true
+	b.answer(0)
+}
+
+func (b *ballot) answer(commit timestamp.TS) {
+	for _, v := range b.voters {
+		v.seat.answers = append(v.seat.answers, Answer{v.ticket, commit})
+	}
+	clear(b.room[:])
+	b.voters = b.room[:0]
+}
+
+// expire drops the transactions that have waited too long for a part.
+func (t *tally) expire(now time.Duration) {
+	late := min(max(lateFactor*t.spreads.get(now), minLate), maxLate)
+	for ; len(t.young) > 0 && (t.young[0].closed || now-t.young[0].began > late); t.young[0], t.young = nil, t.young[1:] {
+		if b := t.young[0]; !b.closed {
+			b.drop()
+			t.drops = append(t.drops, b)
+		}
+	}
+	for ; len(t.drops) > maxDrops || len(t.drops) > 0 && now-t.drops[0].began > dropMemory; t.drops[0], t.drops = nil, t.drops[1:] {
+		t.close(t.drops[0])
+	}
+}
