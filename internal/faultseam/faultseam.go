@@ -26,6 +26,7 @@ const rereadEvery = 50 * time.Millisecond
 type Settings struct {
 	ClockOffset time.Duration // Added to the wall clock.
 	SyncDelay   time.Duration // Added to each sync of the disk.
+	ReadDelay   time.Duration // Added to each read of a store that misses the page cache.
 }
 
 // Save replaces the file at path in one step.

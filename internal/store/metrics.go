@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -94,6 +95,12 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	counter("commit_ts_expired", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.CommitsExpired })
 	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
 	counter("replicated_bytes", "Keys and values of committed changes in all replicas, led or not.", func(s stats) uint64 { return s.ReplicatedBytes })
+	counter("disk_read_bytes", "Bytes that the process has read from disks, and not from the page cache.", func(stats) uint64 {
+		const blockBytes = 512
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
+		return uint64(usage.Inblock) * blockBytes
+	})
 	m.writtenBytes = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: prefix + "disk_written_bytes_total", Help: "Bytes written to the store's files, with a page more for each sync.",
 	})

@@ -12,15 +12,13 @@ const (
 	// maxCores is more than a store's one loop can keep busy. Given all of a large
 	// machine, its garbage collector would take cores from the other stores there.
 	maxCores = 8
-	// minLimitBytes is the least memory that the collector is told to stay within.
-	minLimitBytes = 1 << 30
 )
 
-// TuneRuntime suits the whole process to running one store, until ctx ends.
+// TuneRuntime suits the whole process to running one store in so many bytes of memory, until ctx ends.
 // GOMAXPROCS, GOGC and GOMEMLIMIT in the environment each take precedence.
-func TuneRuntime(ctx context.Context) {
+func TuneRuntime(ctx context.Context, memory int64) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxCores {
 		runtime.GOMAXPROCS(maxCores)
 	}
-	node.TuneCollector(ctx, minLimitBytes)
+	node.TuneCollector(ctx, memory)
 }

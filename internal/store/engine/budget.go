@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"os"
+	"syscall"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+)
+
+const (
+	// BaseMemory is enough for a store with little data. Most of it is for locks, Raft's logs and clients' requests.
+	BaseMemory = 1 << 30
+	// baseCacheBytes is the block cache's part of that. The cache gets half of any more.
+	baseCacheBytes = 128 << 20
+	// memoryPerOpenFile lets a store keep all its tables open if it has a hundredth of their size in memory.
+	memoryPerOpenFile = 128 << 10
+)
+
+// cacheBytes returns the block cache's share of memory, at a size at which it can hold the largest value. A search
+// for a key reads the blocks beside it, so one that the cache cannot hold is read from the
+// disk again for every key nearby.
+//
+// A block must fit one shard, beside that shard's part of the memtables. Pebble makes four
+// shards for each core, or four in all if they would be under 4 MiB, and has no option for that.
+func cacheBytes(memory int64, cores int) int64 {
+	const shardsPerCore, minShardBytes = 4, 4 << 20
+	share := min(memory/2, baseCacheBytes) + max(memory-BaseMemory, 0)/2
+	shards := int64(shardsPerCore * cores)
+	if share/shards >= 2*change.MaxValueBytes {
+		return share
+	}
+	return min(share, shards*minShardBytes-1)
+}
+
+// openFiles returns how many files to keep open. Most of the process's descriptors are left for connections.
+func openFiles(memory int64) int {
+	var allowed syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &allowed) // Pebble takes zero for its default.
+	return int(min(uint64(memory/memoryPerOpenFile), allowed.Cur/4))
+}
+
+// BytesIn returns about the size of the tables of an engine that is not open, or 0 if there is none.
+func BytesIn(dir string) (size int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && entry.Name() != ballastName {
+			size += info.Size()
+		}
+	}
+	return size
+}

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"path/filepath"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+)
+
+const (
+	// MinMemory is the least that Config.Memory may be.
+	MinMemory = 128 << 20
+	// dataPerMemory leaves the block cache room for the indexes and filters of all levels but the last.
+	dataPerMemory = 100
+)
+
+// DefaultMemory returns the memory that suits the store in a node's directory. It follows the
+// store's data rather than the machine, which may run many stores.
+func DefaultMemory(dir string) int64 {
+	machine, _ := memlimit.FromSystem()
+	if container, err := memlimit.FromCgroup(); err == nil {
+		machine = min(machine, container)
+	}
+	return defaultMemory(engine.BytesIn(filepath.Join(dir, dataDirName)), int64(machine))
+}
+
+// defaultMemory takes 0 for a machine whose memory is unknown.
+func defaultMemory(data, machine int64) int64 {
+	wanted := engine.BaseMemory + data/dataPerMemory
+	if machine == 0 {
+		return wanted
+	}
+	return max(min(wanted, machine/2), MinMemory)
+}

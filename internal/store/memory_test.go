@@ -1,0 +1,14 @@
+package store
+
+import "testing"
+
+func TestTheDefaultMemoryFollowsTheDataWithinTheMachine(t *testing.T) {
+	const gib = 1 << 30
+	for _, c := range []struct{ data, machine, want int64 }{
+		{0, 128 * gib, gib}, {700 * gib, 128 * gib, 8 * gib}, {700 * gib, 8 * gib, 4 * gib}, {700 * gib, 0, 8 * gib}, {0, gib / 8, MinMemory},
+	} {
+		if got := defaultMemory(c.data, c.machine); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
