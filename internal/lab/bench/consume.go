@@ -29,6 +29,8 @@ type Consumer struct {
 	Stall result.Window
 	// Previous is when it asks for previous values, by the time of the commits. It checks them all.
 	Previous result.Window
+	// Apart keeps its lag out of the figure for all consumers.
+	Apart bool
 	// Prefer is the index of the capture node to try first.
 	Prefer int
 	// Only, if set, is the one capture node that it may use.
@@ -58,7 +60,7 @@ func (s *Session) Consume(ctx context.Context, spec Consumer) error {
 	}
 	defer feeds.Close()
 	c := &consuming{Consumer: spec, session: s, record: result.Consumer{
-		Name: spec.Name, Table: spec.Table, Apart: spec.Table != "" || spec.KeyOrder || spec.Stall.To > 0,
+		Name: spec.Name, Table: spec.Table, Apart: spec.Apart || spec.Table != "" || spec.KeyOrder || spec.Stall.To > 0,
 		Woke:        micros(seconds(spec.Stall.To)),
 		Checkpoints: []result.Mark{{At: s.now(), TS: s.from}},
 		Ledger:      result.NewLedger(s.plan),
@@ -146,7 +148,7 @@ func (c *consuming) readStretch(ctx context.Context, feeds *client.Client, optio
 	}
 	c.reached = slices.Repeat([]timestamp.TS{*options.From}, len(readers))
 	for c.Previous.To > 0 && len(c.checks) < len(readers) {
-		c.checks = append(c.checks, &valueCheck{values: result.Values{}})
+		c.checks = append(c.checks, c.session.newValueCheck())
 	}
 	group, reading := errgroup.WithContext(ctx)
 	for shard, r := range readers {

@@ -110,6 +110,9 @@ func (w *writer) trackLocked(t *lean.Txn, then func(lean.Result)) {
 			for _, write := range t.Writes {
 				w.record.Ledger.Enter(r.CommitTS, write.Key, write.Value, write.Delete)
 			}
+			if w.session.plan.Old.Count() > 0 {
+				w.session.rows.committed(r.CommitTS, t.Writes)
+			}
 		}
 		then(r)
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	oldValueBytes = 250
+	oldValueBytes = workload.OldValueBytes
 	// oldRowBytes is about what such a row takes on a store's disk.
 	oldRowBytes   = 290
 	rowsPerCommit = 500
@@ -58,11 +58,16 @@ func sumOf(commits []oldCommit) (all rowSum) {
 	return all
 }
 
+func oldCommits(cfg Config) int {
+	return cmp.Or(cfg.Old.Count(), int(cfg.HeldBytes)*cfg.Local.Stores/replicas/oldRowBytes) / rowsPerCommit
+}
+
 // writeOldRows writes rows until each store holds about cfg.HeldBytes, and returns their commits in order.
 // It comes before the run, whose history does not include them.
 //
 // The rows have random keys among the traffic's, so that any stretch of time lies scattered through all the
 // stores' blocks. If neighbours were written together, a scan of that stretch would have far less to read.
+// The rows of cfg.Old are never read by their time, so they are written in order, which is much quicker.
 func writeOldRows(ctx context.Context, target Target, cfg Config, progress io.Writer) (_ []oldCommit, err error) {
 	s := &Session{target: target}
 	if s.certs, err = certs.Open(target.Certs); err != nil {
@@ -74,14 +79,14 @@ func writeOldRows(ctx context.Context, target Target, cfg Config, progress io.Wr
 	}
 	defer db.Close()
 
-	commits := make([]oldCommit, cfg.HeldBytes*int64(cfg.Local.Stores)/replicas/oldRowBytes/rowsPerCommit)
+	commits := make([]oldCommit, oldCommits(cfg))
 	fmt.Fprintf(progress, "writing %d old rows\n", len(commits)*rowsPerCommit)
 	ranges := rand.Perm(cfg.Ranges)
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(fillers)
 	for i := 0; i < len(commits) && ctx.Err() == nil; i++ {
 		g.Go(func() (err error) {
-			commits[i], err = commitOldRows(ctx, db, i, ranges[i%len(ranges)], len(ranges))
+			commits[i], err = commitOldRows(ctx, db, i, ranges[i%len(ranges)], len(ranges), cfg.Old)
 			return err
 		})
 	}
@@ -90,7 +95,7 @@ func writeOldRows(ctx context.Context, target Target, cfg Config, progress io.Wr
 	return commits, err
 }
 
-func commitOldRows(ctx context.Context, db *txnkv.Client, number, inRange, ranges int) (c oldCommit, _ error) {
+func commitOldRows(ctx context.Context, db *txnkv.Client, number, inRange, ranges int, old workload.OldRows) (c oldCommit, _ error) {
 	txn, err := db.Begin()
 	if err != nil {
 		return c, err
@@ -100,6 +105,10 @@ func commitOldRows(ctx context.Context, db *txnkv.Client, number, inRange, range
 	_, _ = random.Read(values) // It never fails.
 	for row := range rowsPerCommit {
 		key, value := fmt.Appendf(workload.KeyInRange(inRange, ranges, ids), "/%x", number*rowsPerCommit+row), values[row*oldValueBytes:][:oldValueBytes]
+		if old.Count() > 0 {
+			key = old.Key(inRange, number/ranges*rowsPerCommit+row)
+			value = workload.OldValue(key)
+		}
 		if err := txn.Set(key, value); err != nil {
 			return c, err
 		}

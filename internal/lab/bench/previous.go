@@ -95,10 +95,19 @@ func (s *Session) timestampAt(second int) timestamp.TS {
 type valueCheck struct {
 	values            result.Values
 	checked, existing int
+	oldRows           bool // Keys may have values from before the run, and none is deleted.
+}
+
+func (s *Session) newValueCheck() *valueCheck {
+	return &valueCheck{values: result.Values{}, oldRows: s.plan.Old.Count() > 0}
 }
 
 func (v *valueCheck) take(c client.Change, asked bool) error {
 	if asked {
+		if v.oldRows && !v.values.Has(c.Key) {
+			old := workload.OldValue(c.Key)
+			v.values.Enter(c.Key, old, old == nil)
+		}
 		if err := v.values.Check(c.TS, c.Key, c.Before); err != nil {
 			return err
 		}
@@ -124,7 +133,7 @@ func (st *stage) replayPrevious(ctx context.Context) error {
 		return err
 	}
 	defer feeds.Close()
-	check, from := &valueCheck{values: result.Values{}}, st.from
+	check, from := st.newValueCheck(), st.from
 	defer st.noteChecked(check)
 	for _, w := range []result.Window{{To: st.windows[0].To}, {Name: "never asked for", To: st.windows[1].To}, {Name: "asked for live", To: st.previousWindow().To}} {
 		until, began := st.timestampAt(w.To), time.Now()

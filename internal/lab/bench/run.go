@@ -74,6 +74,7 @@ type stage struct {
 	consumers     []Consumer
 	windows       []result.Window // One for each act.
 	oldRows       []oldCommit
+	unlimited     error // Why the memory of aged stores could not be limited.
 	silenced      []*cluster.Node
 	plannedSurges []surge     // For the session, once there is one.
 	hotCommits    map[int]int // On the hot key, in each second.
@@ -85,6 +86,9 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 	sc.acts, err = sc.choose(cfg.Only)
 	if err != nil {
 		return nil, err
+	}
+	if sc.aged {
+		cfg.Old = agedRows(cfg)
 	}
 	st := &stage{cfg: cfg, hotCommits: map[int]int{}}
 	plan := st.layOut(sc)
@@ -194,6 +198,9 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 	if st.cluster, err = cluster.New(local); err != nil {
 		return Target{}, err
 	}
+	if sc.aged {
+		st.ageStores()
+	}
 	if sc.proxied {
 		if err := st.putProxies(); err != nil {
 			return Target{}, err
@@ -242,6 +249,10 @@ func (st *stage) play(ctx context.Context, sc Scenario, progress io.Writer) erro
 	}
 	all.Go(func() error { return st.WatchNodes(reading, 1, late...) })
 	all.Go(func() error { st.WatchSelf(reading, "bench"); return nil })
+	if sc.aged {
+		all.Go(func() error { return st.keepAged(reading, sc.readDelay) })
+		all.Go(func() error { return st.readRows(reading) })
+	}
 	if sc.symptom != nil {
 		all.Go(func() error { st.watchStatus(reading, sc.symptom); return nil })
 	}

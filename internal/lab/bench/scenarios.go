@@ -21,6 +21,8 @@ type Scenario struct {
 	resize     func(*Config) // Departures from the reference load.
 	proxied    bool
 	huge       bool               // Its transactions need stores with raised limits.
+	aged       bool               // Its stores hold several times their memory. See aged.go.
+	readDelay  time.Duration      // Added to their reads that miss the page cache.
 	setUp      func(*stage) error // Before the run.
 	acts       []act
 	afterwards deed // Once the load has ended.
@@ -251,7 +253,10 @@ func Scenarios() []Scenario {
 			Name: "old-gap", About: "on those stores, a consumer reads ten minutes' changes that lie under two hours' worth", NeedsOwnCluster: true,
 			resize: func(c *Config) { fullStores(c); c.Seconds = oldGapSeconds / 5 }, setUp: needOldRows, summarize: summarizeOldGap,
 			acts: []act{settle, {before.window, 20, nothing}, {"old gap", mainWindow, (*stage).readOldGap}},
-		}, {
+		},
+		agedScenario("aged", "inserts, reads, previous values, a snapshot, collection and a rebuild, on slow disks that hold five times the memory", slowRead),
+		agedScenario("aged-fast", "the same without the 0.75 ms that are added to each read of a disk", 0),
+		{
 			Name: "stall-new-capture", About: "as stall, catching up on a capture node that has only just started", NeedsOwnCluster: true,
 			resize: backlogOf150Million, setUp: stallForNewCapture, acts: stall((*stage).startNewCapture, nothing),
 		}, {

@@ -72,6 +72,8 @@ type Session struct {
 	// Heartbeats that do and do not say what holds the checkpoint.
 	explained, unexplained atomic.Int64
 
+	rows rowLog // Only for traffic with old rows.
+
 	stockOnce sync.Once
 	stock     *txnkv.Client // Shared by all writers that use it, and nil until one does.
 	stockErr  error

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pingcap/log"
 	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/kv"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
@@ -148,9 +149,12 @@ func TryStock(ctx context.Context, db *txnkv.Client, t *lean.Txn) (a Attempt, _ 
 		return a, err
 	}
 	for _, w := range t.Writes {
-		if w.Delete {
+		switch {
+		case w.Delete:
 			err = txn.Delete(w.Key)
-		} else {
+		case w.Insert:
+			err = txn.GetMemBuffer().SetWithFlags(w.Key, w.Value, kv.SetPresumeKeyNotExists)
+		default:
 			err = txn.Set(w.Key, w.Value)
 		}
 		if err != nil {

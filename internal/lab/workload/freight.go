@@ -59,6 +59,8 @@ type Traffic struct {
 	Hottest int `json:"hottest,omitempty"`
 	// Updates replaces the usual mix by writes to a fixed set of keys, which Source.Fill creates.
 	Updates bool `json:"updates,omitempty"`
+	// Old, if it has rows, replaces the usual mix by updates of those rows and inserts among them.
+	Old OldRows `json:"old,omitzero"`
 }
 
 // WritesPerCommit returns the average size of a transaction.
@@ -72,6 +74,9 @@ func (t Traffic) WritesPerCommit() int {
 func (t Traffic) String() string {
 	if t.Wide {
 		return fmt.Sprintf("%d appends of small values per transaction", WideWrites)
+	}
+	if t.Old.Count() > 0 {
+		return fmt.Sprintf("2 writes per transaction, evenly among %d old rows; half of the transactions insert", t.Old.Count())
 	}
 	if t.Updates {
 		return fmt.Sprintf("2 writes per transaction, evenly over %d keys; one in ten is a delete", t.Rows())
@@ -131,6 +136,8 @@ func (s *Source) Next() (time.Duration, *lean.Txn) {
 	switch kind := s.rand.IntN(5); {
 	case s.traffic.Wide:
 		t.Writes = s.telemetry()
+	case s.traffic.Old.Count() > 0:
+		t.Writes = s.amongOldRows()
 	case s.traffic.Updates:
 		t.Writes = s.update()
 	case kind == 0:
@@ -207,7 +214,10 @@ func divide(ranges int) (bids, loads, tracks int) {
 }
 
 // KeyInRange returns the key of a random id in range i of those that Boundaries makes.
-func KeyInRange(i, ranges int, r *rand.Rand) []byte {
+func KeyInRange(i, ranges int, r *rand.Rand) []byte { return keyAt(i, ranges, r.Uint64N(ids)) }
+
+// keyAt returns the key that lies so many parts in ids into range i.
+func keyAt(i, ranges int, place uint64) []byte {
 	bids, loads, tracks := divide(ranges)
 	table, parts := Bids, bids
 	switch {
@@ -216,7 +226,7 @@ func KeyInRange(i, ranges int, r *rand.Rand) []byte {
 	case i >= bids:
 		table, parts, i = Loads, loads, i-bids
 	}
-	return Key(table, (uint64(i)*ids+r.Uint64N(ids))/uint64(parts))
+	return Key(table, (uint64(i)*ids+place)/uint64(parts))
 }
 
 func appendPadded(b []byte, n uint64, digits int) []byte {

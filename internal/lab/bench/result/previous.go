@@ -22,6 +22,12 @@ func (v Values) Enter(key, value []byte, deleted bool) {
 	}
 }
 
+// Has reports whether key has a value.
+func (v Values) Has(key []byte) bool {
+	_, has := v[xxhash.Sum64(key)]
+	return has
+}
+
 // Check returns an error unless previous, which is nil for none, is the latest value of key.
 func (v Values) Check(ts timestamp.TS, key, previous []byte) error {
 	switch want, exists := v[xxhash.Sum64(key)]; {

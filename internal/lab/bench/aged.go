@@ -1,0 +1,241 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/faultseam"
+	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	heldPerMemory = 5
+	slowRead      = 750 * time.Microsecond
+	// minStoreMemory is the least --memory that a store takes.
+	minStoreMemory = 128 << 20
+	trimInterval   = 250 * time.Millisecond
+	// While collecting, the horizon is raised every few seconds, to so far behind the checkpoint.
+	agedRetention, collectInterval = 20 * time.Second, 2 * time.Second
+
+	factMemory  = "a store's MiB, page cache included:"
+	factReplay  = "the replay with previous values:"
+	factRebuild = "the rebuild:"
+)
+
+// The snapshot and the replay come before the horizon is raised.
+var agedActs = []act{
+	{result.WarmUp, 15, nothing}, {before.window, 20, nothing},
+	{"previous", 20, nothing}, {"replay", 20, (*stage).replayAged}, {"snapshot", 20, (*stage).readAgedSnapshot},
+	{"collecting", mainWindow, (*stage).collect}, {"rebuild", 60, (*stage).rebuildStore},
+}
+
+// Four stores have 512 MiB each. Three replicas of 12 ranges of 300 MB come to five times that.
+func agedStores(c *Config) {
+	c.Rate, c.Ranges, c.Consumers, c.Seconds = 2500, 12, 2, 40
+	c.Local.Stores, c.Local.Racks, c.Local.Captures, c.Local.Controls = 4, 0, 1, 1
+	c.HeldBytes, c.CaptureDisk = heldPerMemory*512<<20, 256<<20
+}
+
+func agedScenario(name, about string, readDelay time.Duration) Scenario {
+	return Scenario{
+		Name: name, About: about, NeedsOwnCluster: true, resize: agedStores, aged: true, readDelay: readDelay,
+		setUp: addPreviousReader, acts: agedActs, afterwards: (*stage).checkReads, separable: true, summarize: summarizeAged,
+	}
+}
+
+// agedRows returns the rows that make each store hold cfg.HeldBytes, in whole commits.
+func agedRows(cfg Config) workload.OldRows {
+	return workload.OldRows{Ranges: cfg.Ranges, PerRange: (oldCommits(cfg)/cfg.Ranges + 1) * rowsPerCommit}
+}
+
+func (st *stage) faultFile() string { return filepath.Join(st.cluster.Dir, "faults") }
+
+// ageStores prepares stores that have not started. Each process gets half of its store's memory, and the page cache what it leaves.
+func (st *stage) ageStores() {
+	for _, n := range st.cluster.Stores {
+		n.Env = append(n.Env, faultseam.Env+"="+st.faultFile())
+		n.Args = append(slices.Clip(n.Args), "--memory", strconv.FormatInt(max(st.cfg.HeldBytes/heldPerMemory/2, minStoreMemory), 10))
+	}
+}
+
+func addPreviousReader(st *stage) error {
+	if st.cfg.Wide || st.cfg.Hottest > 0 {
+		return errors.New("this scenario has its own keys: leave out --wide and --hottest")
+	}
+	for _, w := range st.windows {
+		if w.Name == "previous" {
+			st.consumers = append(st.consumers, Consumer{Name: w.Name, Previous: w, Apart: true})
+		}
+	}
+	return needOldRows(st)
+}
+
+// keepAged slows the stores' reads, and limits their memory until the planned end.
+func (st *stage) keepAged(ctx context.Context, readDelay time.Duration) error {
+	if err := (faultseam.Settings{ReadDelay: readDelay}).Save(st.faultFile()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, st.zero.Add(seconds(st.plan.Seconds)))
+	defer cancel()
+	limit := st.cfg.HeldBytes / heldPerMemory
+	var found []int64
+	every(ctx, trimInterval, func(int) {
+		for _, n := range st.cluster.Stores {
+			used, err := trimPageCache(n.PID(), n.Dir, limit)
+			if found = append(found, used); err != nil {
+				st.unlimited = err
+				cancel()
+			}
+		}
+	})
+	if slices.Sort(found); st.unlimited == nil && len(found) > 0 {
+		st.note(factMemory+" limit", float64(limit>>20))
+		st.note(factMemory+" median before a trim", float64(found[len(found)/2]>>20))
+	}
+	return nil
+}
+
+// readWhile gives take each change of a feed until either that or ctx ends. It returns the last checkpoint.
+func (st *stage) readWhile(ctx context.Context, reader string, o client.Options, take func(client.Change) error) (reached timestamp.TS, _ error) {
+	feeds, err := st.feedClient(ctx, Consumer{})
+	if err != nil {
+		return 0, err
+	}
+	defer feeds.Close()
+	r, err := feeds.Read(ctx, o)
+	if err != nil {
+		return 0, unlessOver(ctx, err)
+	}
+	defer r.Close()
+	for batch, err := range r.Batches(ctx) {
+		if err != nil {
+			return reached, unlessOver(ctx, err)
+		}
+		for c := range batch.All() {
+			if err := take(c); err != nil {
+				return 0, &result.BrokenError{Consumer: reader, Reason: err.Error()}
+			}
+		}
+		if batch.Checkpoint != nil {
+			reached = batch.Checkpoint.TS
+		}
+		batch.Release()
+	}
+	return reached, nil
+}
+
+// unlessOver drops the error of a call that the end of its window has cut short.
+func unlessOver(window context.Context, err error) error {
+	if end, _ := window.Deadline(); !time.Now().Before(end) {
+		return nil
+	}
+	return err
+}
+
+// replayAged reads the start of the run again with previous values. Nobody asked for those then, so they come from the stores.
+func (st *stage) replayAged(ctx context.Context) error {
+	check, until, began := st.newValueCheck(), st.timestampAt(st.window(before.window).To), time.Now()
+	_, err := st.readWhile(ctx, "replay", client.Options{From: &st.from, Until: &until, Before: true}, func(c client.Change) error { return check.take(c, true) })
+	st.noteChecked(check)
+	st.note(factReplay+" times the live rate", float64(check.checked)/time.Since(began).Seconds()/float64(st.plan.Rate*st.plan.WritesPerCommit()))
+	return err
+}
+
+// readAgedSnapshot reads a snapshot of the old rows for as long as the window lasts. It checks each row, and if it gets to the end, that none is missing.
+func (st *stage) readAgedSnapshot(ctx context.Context) error {
+	at, want, began := st.oldRows[len(st.oldRows)-1].ts, sumOf(st.oldRows), time.Now()
+	var got rowSum
+	size := 0
+	reached, err := st.readWhile(ctx, "snapshot", client.Options{From: &at, Until: &at, Snapshot: true}, func(c client.Change) error {
+		got.add(c.Key, c.Value)
+		if size += len(c.Key) + len(c.Value); !slices.Equal(c.Value, workload.OldValue(c.Key)) {
+			return fmt.Errorf("the row %q came with the value %.40q, which it never had", c.Key, c.Value)
+		}
+		return nil
+	})
+	if reached == at && got != want {
+		return &result.BrokenError{Consumer: "snapshot", Reason: fmt.Sprintf("complete: %d rows were written, and %d arrived, or others", want.count, got.count)}
+	}
+	st.note(factSnapshot+" MB/s for each store", float64(size)/1e6/time.Since(began).Seconds()/float64(st.cfg.Local.Stores))
+	st.note(factSnapshot+" percent read", 100*float64(got.count)/float64(want.count))
+	return err
+}
+
+func (st *stage) collect(ctx context.Context) (err error) {
+	every(ctx, collectInterval, func(int) {
+		if reached := timestamp.TS(st.checkpoint.Load()); reached != 0 && err == nil {
+			_, err = st.admin.ForceGC(ctx, reached.Add(-agedRetention))
+		}
+	})
+	return unlessOver(ctx, err)
+}
+
+// rebuildStore wipes a store, and times the copying of what it held, to whichever stores control chooses.
+func (st *stage) rebuildStore(ctx context.Context) error {
+	status, err := st.admin.Status(ctx)
+	if err != nil {
+		return unlessOver(ctx, err)
+	}
+	ranges, err := st.admin.Ranges(ctx, nil, nil)
+	if err != nil {
+		return unlessOver(ctx, err)
+	}
+	n, lost := st.cluster.Stores[0], 0.0
+	id := upStores(status)[n.Addr()].ID
+	for _, r := range ranges {
+		if slices.Contains(r.Voters, id) {
+			lost += float64(r.Bytes) / 1e6
+		}
+	}
+	n.Kill()
+	if err := errors.Join(os.RemoveAll(n.Dir), n.Start()); err != nil {
+		return err
+	}
+	began := time.Now()
+	st.note(factRebuild+" MB lost", lost)
+	rebuilt := func(s *client.ClusterStatus) bool { return s.Ready && upStores(s)[n.Addr()].ID > id }
+	if awaitStatus(ctx, st.admin, rebuilt) == nil {
+		st.note(factRebuild+" MB/s", lost/time.Since(began).Seconds())
+	} else {
+		st.note(factRebuild+" unfinished, so MB/s under", lost/time.Since(began).Seconds())
+	}
+	return nil
+}
+
+func perReplicatedByte(title, metric string) column {
+	return column{title, func(w result.Figures) string {
+		counters := w.Roles["store"].Counters
+		return ratio(counters[metric], counters["rangefeed_store_replicated_bytes_total"])
+	}}
+}
+
+func summarizeAged(st *stage, s *summary) {
+	if st.unlimited != nil {
+		s.line("MEMORY WAS NOT LIMITED, so the stores may have read everything from the page cache: %v.", st.unlimited)
+	}
+	failed := column{"failed", func(w result.Figures) string { return strconv.Itoa(w.Conflicted + w.TimedOut + w.Shed + w.Unfinished) }}
+	s.table(failed, perReplicatedByte("written", "rangefeed_store_disk_written_bytes_total"), perReplicatedByte("read", "rangefeed_store_disk_read_bytes_total"),
+		perReplicatedByte("freed", "rangefeed_store_garbage_bytes_total"), storeMemory)
+	for _, w := range s.Windows {
+		for _, c := range w.Consumers {
+			if c.Name == w.Name {
+				s.line("The reader with previous values had a p99 lag of %s ms.", c.Lag.P99)
+			}
+		}
+	}
+	if rate := s.fact(factReplay + " times the live rate"); rate > 0 {
+		s.line("%s %.2f times the live rate.", factReplay, rate)
+	}
+	for _, prefix := range []string{factSnapshot, factRebuild, factReads, factChecked, factMemory} {
+		s.facts(prefix)
+	}
+}
