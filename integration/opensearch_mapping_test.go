@@ -99,12 +99,48 @@ func firstLargeIntegers(t *testing.T, o openSearchSystem) {
 	})
 }
 
-func TestOpenSearchTakesALargeIDAfterASmallOne(t *testing.T) {
+func numbersInQuotes(t *testing.T, o openSearchSystem) {
+	h := takeOver(t, o.destination(t, "quoted"), "only")
+	must(t, h.apply(10,
+		put(10, "a", `{"n":"9","amount":"9.50","zip":"93701","id":"A1","title":"Up","userId":1}`),
+		put(10, "b", `{"n":10,"amount":"100.25","zip":"K1A 0B1","id":7,"title":1776,"userId":9007199254740993}`)))
+	o.expectCounts(t, "quoted", map[string]int{
+		"value.n:>9": 1, "value.n:9": 1, "value.n.keyword:9": 1, "value.amount:>20": 1, "value.amount:<10": 1, "value.zip:K1A": 1, "value.zip:937*": 1,
+		"value.id:A1": 1, "value.id:7": 1, "value.title:1776": 1, "value.userId:>9007199254740992": 1,
+	})
+}
+
+// No type compares both words and numbers rightly, so the user must choose.
+func mixedKinds(t *testing.T, o openSearchSystem) {
+	l := startLab(t)
+	for name, c := range map[string]struct{ first, second, refusal, search string }{
+		"weights": {`{"kg":"n/a"}`, `{"kg":10}`, "value.kg is a text, which cannot hold the 10", "value.kg:10"},
+		"dues":    {`{"due":"2027/01/04"}`, `{"due":"on delivery"}`, "search them as value.due.text", "value.due.text:delivery"},
+	} {
+		must(t, l.commit(t.Context(), map[string]string{name + "/1": c.first}))
+		l.startSink(t, o, name, "--until", l.now(t).String()).expectExit(t, 0, "")
+		must(t, l.commit(t.Context(), map[string]string{name + "/2": c.second}))
+		refused := l.startSink(t, o, name, "--until", l.now(t).String())
+		refused.expectExit(t, 1, c.refusal)
+		advice := regexp.MustCompile(`PUT (\S+) (\{".*\})`).FindStringSubmatch(refused.output())
+		must(t, o.call("PUT", advice[1], []byte(advice[2]), nil))
+		l.startSink(t, o, name, "--until", l.now(t).String()).expectExit(t, 0, "")
+		o.expectCounts(t, name, map[string]int{"*:*": 2, c.search: 1})
+	}
+}
+
+func TestOpenSearchTakesAFieldThatChangesItsKind(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "The OpenSearch sink refuses an id above 2^53 in a field whose first number was small", "value.parent is a double") {
+	if knownbug.Expected(t, "The OpenSearch sink refuses a value that the type of its field cannot compare", "value.n is a double") {
 		return
 	}
 	o := startOpenSearch(t)
+	h := takeOver(t, o.destination(t, "mixed"), "only")
+	must(t, h.apply(10, put(10, "a", `{"n":0,"due":"2027-01-04"}`)), h.apply(20, put(20, "b", `{"n":9007199254740993,"due":"soon"}`)))
+	o.expectCounts(t, "mixed", map[string]int{"value.n:>9007199254740992": 1, "value.due:soon": 1, "value.due:>2027-01-03": 1})
+}
+
+func largeIDAfterASmallOne(t *testing.T, o openSearchSystem) {
 	h := takeOver(t, o.destination(t, "replies"), "only")
 	must(t, h.apply(10, put(10, "a", `{"parent":0}`)), h.apply(20, put(20, "b", `{"parent":1798761600123456789}`)))
 	o.expectCounts(t, "replies", map[string]int{"value.parent:1798761600123456789": 1, "value.parent:1798761600123456788": 0})

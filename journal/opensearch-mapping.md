@@ -32,8 +32,20 @@ So the sink marks those fields in their `meta`, reads its documents once, and st
 The mark is in the mapping, and is no flag of the sink, because the choice to accept rounding belongs to one field, and must hold for all partitions.
 An old index does not say whether a plain `long` or `float` was guessed or came from a template, so both get the mark. In a new index the user's fields get none.
 
-## What is left
+## One rule for every kind
 
-A field whose first content is a string stays text, so a range over its later numbers compares spellings. We do not refuse those, since ids such as `"A1"` and `7` are common, and searches for equal values are right.
+That left a wrong answer: after `"9"` and `10` the field was text, and `value.n:>9` found nothing. It also left a refusal that ee6a5eae did not have: an id above 2^53 after a `0`.
+We looked for a mapping that refuses no scalar and misses none. There is none, since a name has one type, and no type of OpenSearch holds both 64-bit ids and fractions, or both words and numbers. These options were reasoned about and not run:
+
+| Option | Why not |
+|---|---|
+| `ignore_malformed`, with a subfield for each other kind | A query string over the default fields is lenient, so `value.due:soon` would find nothing without an error. So would a search for the field's existence |
+| Make `value.n` an alias, and point it at a wider field when needed | A document cannot contain an alias's path, so the value would be stored twice, with five fields for each number. Words and numbers would still have no common type |
+| Rebuild the index with a wider type | It has the same gap, and every partition's progress names the index's shards |
+
+So the rule is that a field takes only what it compares rightly, and the sink chooses types under which ordinary data passes. A number in quotes makes a field of numbers, as a date in quotes always made one of dates.
+Names decide where the first content cannot: a title may be `1776`, a postal code may be `"93701"` and then `"K1A 0B1"`, and an id may begin at `0`. Each refusal that is left gives a `PUT` that ends it.
+
+The cost is that the sink parses each value twice more, and that two mixes which ee6a5eae took and searched wrongly now stop the sink: a bare number after words, and words after a number in quotes.
 
 **Tests.** The stories in `integration/opensearch_mapping_test.go`.

@@ -8,30 +8,47 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// OpenSearch gives each field of a value the type of its first content. Left to itself, it makes a long of 12, which cuts the fraction
-// off a later 12.75, and a float of 12.5, which has seven digits. So the sink has it make doubles, and marks each field of numbers that
-// nobody chose a type for. It refuses a number that such a field would round. See journal/opensearch-mapping.md.
+// A field has one type for good. Left to itself, OpenSearch makes a long of 12, which cuts the fraction off a later 12.75, and text
+// of "9", which sorts after a later 10. So the sink chooses the type of each field that the user has chosen none for, and marks it.
+// It refuses a value that a search of such a field could miss. See journal/opensearch-mapping.md.
 
 // exactMark is that mark. It is in the field's "meta", where a user can take it off.
 var exactMark = map[string]string{"rangefeed": "exact"}
 
-const numbersTemplate = "rangefeed_whole_numbers"
+// marked returns the definition of a marked field.
+func marked(kind string) object {
+	definition := object{"type": kind}
+	if kind == "text" {
+		definition = fieldMapping(tables.Type{Kind: tables.TextKind})
+	}
+	definition["meta"] = exactMark
+	return definition
+}
+
+const (
+	ownTemplatePrefix = "rangefeed_"
+	numbersTemplate   = ownTemplatePrefix + "whole_numbers"
+)
 
 // ownTemplates come after the user's dynamic templates, so that those win.
 var ownTemplates = []object{
-	{numbersTemplate: object{"path_match": "value*", "match_mapping_type": "long", "mapping": object{"type": "double", "meta": exactMark}}},
-	{"rangefeed_fractions": object{"path_match": "value*", "match_mapping_type": "double", "mapping": object{"type": "double", "meta": exactMark}}},
-	// A note that happens to be a date would have every other note refused.
-	{"rangefeed_prose": object{
-		"match_pattern": "regex", "path_match": `(?i)value\..*(note|comment|remark|description|summary|title|subject|message|body|content|text|name|label|tag|status)s?`,
-		"match_mapping_type": "date", "mapping": fieldMapping(tables.Type{Kind: tables.TextKind}),
-	}},
+	{numbersTemplate: object{"path_match": "value*", "match_mapping_type": "long", "mapping": marked("double")}},
+	{ownTemplatePrefix + "fractions": object{"path_match": "value*", "match_mapping_type": "double", "mapping": marked("double")}},
+	{ownTemplatePrefix + "prose": labelTemplate("date")},
+	{ownTemplatePrefix + "labels": labelTemplate("string")},
+	{ownTemplatePrefix + "strings": object{"path_match": "value*", "match_mapping_type": "string", "mapping": marked("text")}},
+}
+
+// labelTemplate makes text without a mark of a label or an id, so that it takes words, dates and numbers alike.
+func labelTemplate(kind string) object {
+	return object{"match_pattern": "regex", "path_match": labelPaths + "|" + idPaths, "match_mapping_type": kind, "mapping": fieldMapping(tables.Type{Kind: tables.TextKind})}
 }
 
 // A mapping is an index's.
@@ -48,7 +65,7 @@ type mapping struct {
 
 	// inValue has "value" and each field below it, by its path.
 	inValue map[string]field
-	// hasNarrow says that a marked field is a long or a float, as earlier releases let OpenSearch make them.
+	// hasNarrow says that a marked field is a long, a float or text, as earlier releases let OpenSearch make them.
 	hasNarrow bool
 }
 
@@ -60,12 +77,13 @@ type field struct {
 	Dynamic    string
 	Properties map[string]json.RawMessage
 
-	isBare bool // Whether it has only a type, as a number that OpenSearch has mapped by itself does.
+	definition json.RawMessage
+	isBare     bool // Whether it has no more settings than OpenSearch gives a field by itself.
 }
 
 func (f field) isMarked() bool { return f.Meta["rangefeed"] == exactMark["rangefeed"] }
 
-func (f field) isNarrow() bool { return f.Type == "long" || f.Type == "float" }
+func (f field) isNarrow() bool { return f.Type == "long" || f.Type == "float" || f.Type == "text" }
 
 // isIndexedObject reports whether OpenSearch looks at the fields inside this one.
 func (f field) isIndexedObject() bool {
@@ -87,10 +105,12 @@ func (d *Destination) readMapping(ctx context.Context, t *tables.Table) (mapping
 }
 
 func (m *mapping) add(path string, definition json.RawMessage) error {
-	var f field
+	f := field{definition: definition}
 	var settings map[string]json.RawMessage
 	err := errors.Join(json.Unmarshal(definition, &f), json.Unmarshal(definition, &settings))
-	f.isBare = len(settings) == 1
+	if f.isBare = len(settings) == 1; f.Type == "text" {
+		f.isBare = len(settings) == 2 && string(settings["fields"]) == `{"keyword":{"type":"keyword","ignore_above":256}}`
+	}
 	m.inValue[path], m.hasNarrow = f, m.hasNarrow || f.isMarked() && f.isNarrow()
 	for name, inner := range f.Properties {
 		err = errors.Join(err, m.add(path+"."+name, inner))
@@ -153,17 +173,14 @@ func (d *Destination) updateMapping(ctx context.Context, t *tables.Table, update
 
 // addFields maps those of one document's fields that nobody else has by then, and returns the
 // new mapping. If OpenSearch refuses them for another reason, it will refuse the document too.
-func (d *Destination) addFields(ctx context.Context, t *tables.Table, m mapping, fields map[string]object) (_ mapping, err error) {
-	for {
-		wanted := len(fields)
-		if wanted > 0 {
-			if err := d.updateMapping(ctx, t, m.define(fields)); err != nil && status(err) != http.StatusBadRequest {
-				return m, err
-			}
-		}
-		m, err = d.readMapping(ctx, t)
+func (d *Destination) addFields(ctx context.Context, t *tables.Table, fields map[string]object) (mapping, error) {
+	for tried := 0; ; tried = len(fields) {
+		m, err := d.readMapping(ctx, t)
 		maps.DeleteFunc(fields, func(path string, _ object) bool { return !m.wouldGuess(path) })
-		if err != nil || len(fields) == 0 || len(fields) == wanted {
+		if err != nil || len(fields) == 0 || len(fields) == tried {
+			return m, err
+		}
+		if err := d.updateMapping(ctx, t, m.define(fields)); err != nil && status(err) != http.StatusBadRequest {
 			return m, err
 		}
 	}
@@ -179,8 +196,8 @@ func (d *Destination) mapValues(ctx context.Context, t *tables.Table, state inde
 	guessed := map[string]object{}
 	written := slices.ContainsFunc(state.shards, func(s shard) bool { return s.last >= 0 })
 	for path, f := range m.inValue {
-		if written && f.isBare && f.isNarrow() {
-			guessed[path] = object{"type": f.Type, "meta": exactMark}
+		if written && f.isBare && f.isNarrow() && (f.Type != "text" || !isLabel(path) && !isID(path)) {
+			guessed[path] = marked(f.Type)
 		}
 	}
 	update := m.define(guessed)
@@ -189,4 +206,25 @@ func (d *Destination) mapValues(ctx context.Context, t *tables.Table, state inde
 		return m, fmt.Errorf("map the numbers in the values of %s: %w", t.Index, err)
 	}
 	return d.readMapping(ctx, t)
+}
+
+var unparsedField = regexp.MustCompile(`^failed to parse field \[(value[^\]]*)\] of type \[(date|double|long)\]`)
+
+// explain adds a way forward to the refusal of a document that has words in a field of dates or numbers.
+func (d *Destination) explain(ctx context.Context, t *tables.Table, item outcome) error {
+	refusal := &statusError{item.Status, item.Error}
+	var e struct{ Reason string }
+	_ = json.Unmarshal(item.Error, &e) // Anything else has no such reason.
+	found := unparsedField.FindStringSubmatch(e.Reason)
+	if found == nil || strings.Contains(e.Reason, "value: '{") { // No setting lets such a field take an object.
+		return refusal
+	}
+	m, err := d.readMapping(ctx, t)
+	path, definition := found[1], object{}
+	if err != nil || json.Unmarshal(m.inValue[path].definition, &definition) != nil {
+		return refusal
+	}
+	definition["ignore_malformed"], definition["fields"] = true, object{"text": object{"type": "text"}}
+	update, _ := json.Marshal(m.define(map[string]object{path: definition}))
+	return fmt.Errorf("%w; a search of %s cannot find words, so to have them taken and search them as %[2]s.text, send PUT %s/_mapping %s", refusal, path, storage(t), update)
 }

@@ -9,7 +9,7 @@ import (
 func (m mapping) userMaps(path, kind string) bool {
 	for _, template := range m.Templates {
 		for name, rule := range template {
-			if rule, _ := rule.(object); name != numbersTemplate && mayMatch(rule, path, kind) {
+			if rule, _ := rule.(object); !strings.HasPrefix(name, ownTemplatePrefix) && mayMatch(rule, path, kind) {
 				return true
 			}
 		}

@@ -115,15 +115,16 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 }
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
-	if err := w.mapLargeIntegers(ctx, changes); err != nil {
-		return err
-	}
 	first := 0
 	for i, c := range changes {
-		if !mayHaveSlowNumeral(c.Value) {
+		fields := w.newNumberFields(c)
+		if len(fields) == 0 && !mayHaveSlowNumeral(c.Value) {
 			continue
 		}
 		if err := w.enqueue(changes[first:i], (*encoder).appendAction); err != nil {
+			return err
+		}
+		if err := w.mapNumbers(ctx, c, fields); err != nil {
 			return err
 		}
 		refusal, err := w.checkNumerals(ctx, c)
@@ -299,7 +300,7 @@ func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bo
 				again.add(b.changes[i], append(again.body, b.lines(i)...))
 				rejected[r], busy = true, true
 			default:
-				err = w.session.Refuse(b.changes[i], &statusError{item.Status, item.Error})
+				err = w.session.Refuse(b.changes[i], w.d.explain(ctx, w.d.set.Lookup(b.changes[i].Key), item))
 			}
 		default:
 			err = &statusError{item.Status, item.Error}
