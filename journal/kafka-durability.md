@@ -18,6 +18,19 @@ We had shown that no sink can notice these, and wrongly concluded that they had 
 
 The checks for lost records all stay. They still catch restored disks, and they are all that `--allow-lossy-topics` has.
 
+## A hidden transaction log
+
+With three brokers the sink did without a `__transaction_state` that it could not see, although that may have one replica. The brokers' settings and `DescribeLogDirs` need rights that such a sink lacks too,
+and `FindCoordinator` shows only leaders. So we went through what a loss in that log alone can do. The sink's own topics keep their markers, so unlike the case above, each outcome can be seen.
+
+| The coordinator forgets | Before | Now |
+|---|---|---|
+| That a transaction has begun | Its last state was the commit before, so the sink committed the half that hung, and then stopped | The topics decide. The half is aborted and sent again |
+| A decision, after some of the markers | The sink took "Ongoing" for another copy's transaction, and counted its commit as whole. With `--until` it exited with 0 | The commit fails. The next connection finds the abort, and stops |
+| An epoch that it gave out | A broker could take a new batch for a repeat, and acknowledge it without writing it | An acknowledgement at an offset that was taken fails the commit. This has no test |
+
+**Test.** `TestKafkaSinkDoesNotTrustTheTransactionLog`.
+
 ## Creating topics
 
 A hosted service may refuse a setting even if it has the default's value. So the sink asks for a dry run, which shows the defaults, and names only what they lack.

@@ -128,8 +128,9 @@ func (w *writer) checkDurability(ctx context.Context, admin *kadm.Client, names 
 	}
 	err := s.add(ctx, admin, transactionLog)
 	switch hidden := errors.Is(err, kerr.TopicAuthorizationFailed) || errors.Is(err, kerr.UnknownTopicOrPartition); {
-	// Hosted services hide it. With so many brokers Kafka's own defaults for it are safe, unless its replicas show that it lacks them.
+	// Hosted services hide it. The markers in the sink's own topics then show any commit that it has torn or taken back.
 	case hidden && cmp.Or(s.replicas[transactionLog], s.brokers) >= safeReplicas:
+		w.logHidden = true
 	case hidden:
 		return fmt.Errorf("%w; with under three replicas the sink must see that this topic has %s=1, so give it the rights Describe and DescribeConfigs there, "+
 			"or check that yourself and give --allow-lossy-topics", err, flushSetting)

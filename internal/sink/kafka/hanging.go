@@ -21,6 +21,8 @@ import (
 // then counts it as ended, while some partitions have it open. It hangs there, holds up
 // their readers, and shares the fate of the producer's next transaction that includes them.
 // So the sink begins no transaction until it has seen the last one end everywhere.
+//
+// The coordinator's own log may be hidden from the sink, and may lose records. So only the sink's topics say how a transaction has ended.
 
 // markerPause spaces the looks at a transaction whose markers are being written.
 const markerPause = 2 * time.Millisecond
@@ -102,13 +104,16 @@ func (w *writer) isOwn(ctx context.Context, admin *kadm.Client, p piece) (own bo
 
 // awaitMarkers returns nil once nothing of the sink's last transaction is open, or if
 // another copy is in a transaction, which it has begun only after the same wait.
-func (w *writer) awaitMarkers(ctx context.Context, admin *kadm.Client) error {
+// After a commit, it fails if the coordinator no longer has that commit. The next Open then reads the markers.
+func (w *writer) awaitMarkers(ctx context.Context, admin *kadm.Client, afterCommit bool) error {
 	var before []piece
 	for pause := markerPause; ; pause = min(2*pause, newTopicPause) {
 		described, err := admin.DescribeTransactions(ctx, w.transactionalID())
 		switch latest := described[w.transactionalID()]; {
 		case err != nil:
 			return err
+		case afterCommit && latest.State != "PrepareCommit" && latest.State != "CompleteCommit":
+			return errors.Join(fmt.Errorf("the coordinator has the state %q in place of the commit that it has just acknowledged", latest.State), latest.Err)
 		case latest.State == "Ongoing":
 			return nil
 		case latest.Err != nil && !errors.Is(latest.Err, kerr.TransactionalIDNotFound):
@@ -139,15 +144,16 @@ func (w *writer) awaitMarkers(ctx context.Context, admin *kadm.Client) error {
 // endHanging writes the missing markers itself, or refuses to go on if the outcome is not known. An empty transaction
 // would write them too, but the wrong ones if it were interrupted. It never returns nil, so that
 // the next transaction has a new epoch, which a marker that arrives late cannot end.
-func (w *writer) endHanging(ctx context.Context, admin *kadm.Client, hanging []piece, committed bool) (err error) {
-	if !committed {
-		if committed, err = w.findOutcome(ctx, admin, hanging); errors.Is(err, errNoOutcome) {
-			return sink.Fatal(fmt.Errorf("the brokers have left a transaction of this sink hanging, in %v, and readers cannot pass it; %w, "+
-				"so ending it could repeat or lose changes: load new topics under a new name", hanging, err))
-		}
-		if err != nil {
-			return err
-		}
+func (w *writer) endHanging(ctx context.Context, admin *kadm.Client, hanging []piece, lastWasCommit bool) error {
+	committed, err := w.findOutcome(ctx, admin, hanging)
+	switch unknown := errors.Is(err, errNoOutcome); {
+	case unknown && lastWasCommit && !w.logHidden:
+		committed = true
+	case unknown:
+		return sink.Fatal(fmt.Errorf("the brokers have left a transaction of this sink hanging, in %v, and readers cannot pass it; %w, "+
+			"so ending it could repeat or lose changes: load new topics under a new name", hanging, err))
+	case err != nil:
+		return err
 	}
 	outcome := "an abort"
 	if committed {

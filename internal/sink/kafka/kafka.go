@@ -214,13 +214,13 @@ func (w *writer) transactionalID() string { return "rangefeed." + w.cfg.Name + "
 
 // takeID fences between two waits. The coordinator forgets an outcome once the id is taken, and taking it may abort a transaction.
 func (w *writer) takeID(ctx context.Context, admin *kadm.Client) error {
-	if err := w.awaitMarkers(ctx, admin); err != nil {
+	if err := w.awaitMarkers(ctx, admin, false); err != nil {
 		return err
 	}
 	if err := w.fence(ctx); err != nil {
 		return err
 	}
-	return w.awaitMarkers(ctx, admin)
+	return w.awaitMarkers(ctx, admin, false)
 }
 
 // fence returns only once the last transaction under the sink's id has ended, one way or the other.

@@ -67,6 +67,8 @@ type writer struct {
 	producer *kgo.Client
 
 	maxProgressBytes int
+	// logHidden says that the brokers do not show whether their transaction log can lose records.
+	logHidden bool
 
 	disconnects disconnects // The producer's, since the last look at the receipts.
 
@@ -103,7 +105,10 @@ func (w *writer) producing(ctx context.Context) func(*kgo.Record) {
 		if err != nil {
 			w.failed.CompareAndSwap(nil, new(w.explain(r, err)))
 		} else if t := w.byName[r.Topic]; t != nil {
-			t.ends[r.Partition].Store(r.Offset + 1)
+			// A coordinator that has lost records may give out an epoch twice. A broker then takes a new batch for a repeat of an old one.
+			if t.ends[r.Partition].Swap(r.Offset+1) > r.Offset {
+				w.failed.CompareAndSwap(nil, new(fmt.Errorf("topic %s has acknowledged a record at an offset that was taken", t.name)))
+			}
 			t.receipts.acknowledged(r)
 		}
 	}
@@ -350,7 +355,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if w.session.Committed != nil {
 		w.session.Committed()
 	}
-	return classify(w.awaitMarkers(ctx, kadm.NewClient(w.producer)))
+	return classify(w.awaitMarkers(ctx, kadm.NewClient(w.producer), true))
 }
 
 func (w *writer) awaitAcks(ctx context.Context) error {
