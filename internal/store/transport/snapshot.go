@@ -76,11 +76,19 @@ func (t *Transport) SendSnapshot(ctx context.Context, header *pb.SnapshotHeader,
 }
 
 // ReceiveSnapshot fills and finishes stage, from the first chunk and the rest of its stream.
-func ReceiveSnapshot(chunk *pb.SnapshotChunk, stream pb.Peer_SnapshotServer, stage engine.Stage) (err error) {
+func ReceiveSnapshot(chunk *pb.SnapshotChunk, stream pb.Peer_SnapshotServer, pace *rate.Limiter, stage engine.Stage) (err error) {
 	var unread []byte // The beginning of a pair.
 	for ; err == nil; chunk, err = stream.Recv() {
-		if unread, err = setWholePairs(stage, append(unread, chunk.Pairs...)); err != nil {
+		if err := pace.WaitN(stream.Context(), min(len(chunk.Pairs), pace.Burst())); err != nil {
 			return err
+		}
+		unread = append(unread, chunk.Pairs...)
+		rest, err := setWholePairs(stage, unread)
+		if err != nil {
+			return err
+		}
+		if len(rest) < len(unread) {
+			unread = append(unread[:0], rest...)
 		}
 		if len(unread) > maxFrameBytes || chunk.Last && len(unread) > 0 {
 			return wire.ErrMalformed

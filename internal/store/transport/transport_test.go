@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
@@ -190,6 +192,8 @@ func (c *chunks) Recv() (chunk *pb.SnapshotChunk, err error) {
 	return chunk, nil
 }
 
+func (*chunks) Context() context.Context { return context.Background() }
+
 func (*chunks) Send(*pb.PeerDone) error { return nil }
 
 func pairsOf(keys ...string) (b []byte) {
@@ -209,7 +213,7 @@ func FuzzASnapshotIsRefusedOrWholeAndWithinItsRange(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte, last bool) {
 		e, bounds := engine.NewMemory(), engine.Bounds{Lower: []byte("b"), Upper: []byte("y")}
 		stage := e.NewStage(bounds)
-		if ReceiveSnapshot(&pb.SnapshotChunk{Pairs: first}, &chunks{rest: []*pb.SnapshotChunk{{Pairs: second, Last: last}}}, stage) != nil {
+		if ReceiveSnapshot(&pb.SnapshotChunk{Pairs: first}, &chunks{rest: []*pb.SnapshotChunk{{Pairs: second, Last: last}}}, rate.NewLimiter(rate.Inf, 0), stage) != nil {
 			return
 		}
 		e.Install(stage, nil)
