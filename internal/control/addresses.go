@@ -21,7 +21,7 @@ func (s *server) returnAddresses(ctx context.Context) error {
 			continue
 		}
 		i := slices.IndexFunc(stores, func(other placement.Store) bool { return other.Reachable() && other.Address == owner.Address })
-		if i < 0 || !s.cfg.Placement.Lost(stores[i], time.Now()) || s.storeAt(ctx, owner.Address) != owner.Id {
+		if i < 0 || !s.cfg.Placement.Lost(stores[i], 0, time.Now()) || s.storeAt(ctx, owner.Address) != owner.Id {
 			continue
 		}
 		s.node.Log.Info("giving a store its address back, since the one that advertised it is down", "store", owner.Id, "other", stores[i].Id)

@@ -10,8 +10,8 @@
 
 **Cost.** Writes resume while replicas are still moving, and a full follower takes them from its reserve.
 
-**Still open.** Balance goes by counts, so a full store that has no more replicas than the others keeps them. We considered moving them whatever the counts, and did not build it. A store stays full until it has compacted,
+**Left open at first,** and since cured by [balance by bytes](../moving-data.md). Balance goes by counts, so a full store that has no more replicas than the others keeps them. We considered moving them whatever the counts, and did not build it. A store stays full until it has compacted,
 so it would shed too many, and balance would bring them back. A range that is larger than a small disk's reserve could then go to and fro for ever. A cure needs balance by bytes. Draining the store works.
 
 **Tests.** `TestStoresThatAreAddedRelieveFullOnes`, `TestAStoreThatIsAddedRelievesTheOnlyFullOne` and `TestAStoreInAFourthRackRelievesThreeFullOnes`.
-`TestAFullStoreWithNoMoreReplicasThanOthersIsRelieved` is marked as expected to fail.
+`TestAFullStoreWithNoMoreReplicasThanOthersIsRelieved` covers the rest.

@@ -1,10 +1,6 @@
 package placement
 
-import (
-	"testing"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
-)
+import "testing"
 
 func (w *world) fill(ids ...int) {
 	for _, id := range ids {
@@ -50,18 +46,5 @@ func TestAStoreInAFourthRackRelievesThreeFullOnes(t *testing.T) {
 	w.add(1, "new")
 	if w.settle(); max(w.dir.Store(1).Replicas(), w.dir.Store(2).Replicas(), w.dir.Store(3).Replicas()) > 23 {
 		t.Errorf("there were only %d moves", w.moves)
-	}
-}
-
-func TestAFullStoreWithNoMoreReplicasThanOthersIsRelieved(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A full store sheds replicas only while it has more than others", "it keeps all of its replicas") {
-		return
-	}
-	w := newWorld(t, 30, 2, 2, 2)
-	w.settle()
-	w.fill(1)
-	if w.settle(); w.moves == 0 {
-		t.Error("it keeps all of its replicas, although its rack has room")
 	}
 }

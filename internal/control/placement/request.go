@@ -42,7 +42,7 @@ func (p *Planner) usable(id uint64) error {
 
 // lacksRoom reports whether a store would need a replica of r, and may be given none.
 func (p *Planner) lacksRoom(id uint64, r *directory.Range) bool {
-	return p.at(id).ShortOfRoom && r.ReplicaOn(id) == 0
+	return (p.at(id).ShortOfRoom || !p.at(id).holds(r)) && r.ReplicaOn(id) == 0
 }
 
 // Move returns the task that moves one of a led range's replicas. A from of 0 is
@@ -110,7 +110,7 @@ func (p *Planner) destination(r *directory.Range, stay []uint64, apart func(uint
 		if p.usable(id) != nil || r.VoterOn(id) || !apart(id) || p.lacksRoom(id, r) {
 			continue
 		}
-		cost := [3]int{p.rank(id), 1, p.at(id).replicas}
+		cost := [3]int{p.rank(id), 1, p.at(id).load()}
 		if p.plan.has[directory.NewCopyset(stay[0], stay[1], id)] {
 			cost[1] = 0
 		}

@@ -36,7 +36,7 @@ type Chunk struct {
 // Scatter returns each cut's chunks, placed so that the stores end up even.
 func (p *Planner) Scatter(cuts []Cut) [][]Chunk {
 	s := scattering{replicas: make([]int, len(p.stores)), leaders: make([]int, len(p.stores)), uses: map[directory.Copyset]int{}}
-	s.copysets = p.lightest(len(p.plan.copysets))
+	s.copysets = p.lightest()
 	fit, total, pieces := 0, 0, 0
 	for id := range p.stores {
 		s.replicas[id], s.leaders[id] = p.stores[id].replicas, p.stores[id].leaders

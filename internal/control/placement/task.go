@@ -40,6 +40,8 @@ func (r Reason) limits() (moves, others int) {
 		return 0, 256
 	case Repair:
 		return 8, 8
+	case Balance:
+		return 4, 8
 	default:
 		return 2, 8
 	}
@@ -47,7 +49,7 @@ func (r Reason) limits() (moves, others int) {
 
 const (
 	// maxMovingBytes bounds the ranges on their way to or from a store, beyond the first.
-	maxMovingBytes = 1 << 30
+	maxMovingBytes = 4 * DefaultMaxRangeBytes
 	// A range is left alone for failedRest after a task fails, and for doneRest after it was moved for load.
 	failedRest = 2 * time.Second
 	doneRest   = 30 * time.Second
@@ -70,6 +72,7 @@ type Task struct {
 	Goal Goal
 
 	rest     time.Duration // How long to leave the range alone afterwards.
+	direct   bool          // It is a move for balance that carries no replica along.
 	charges  []charge
 	followed []uint64
 }

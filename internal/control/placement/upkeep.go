@@ -49,7 +49,7 @@ func (p *Planner) Upkeep() []*Task {
 	}
 	for id := range p.stores {
 		if s := &p.stores[id]; id != 0 && !s.planned {
-			for _, r := range p.sample(s, repairsPerStore) {
+			for _, r := range p.sample(s, &s.moveCursor, repairsPerStore) {
 				begin(p.mend(r))
 			}
 		}
@@ -71,13 +71,13 @@ func (p *Planner) Upkeep() []*Task {
 }
 
 // sample returns up to n of a store's ranges, and others the next time.
-func (p *Planner) sample(s *store, n int) []*directory.Range {
+func (p *Planner) sample(s *store, cursor *int, n int) []*directory.Range {
 	all := p.dir.Store(s.Id).Ranges
-	if s.cursor >= len(all) {
-		s.cursor = 0
+	if *cursor >= len(all) {
+		*cursor = 0
 	}
-	some := all[s.cursor:min(s.cursor+n, len(all))]
-	s.cursor += len(some)
+	some := all[*cursor:min(*cursor+n, len(all))]
+	*cursor += len(some)
 	return some
 }
 
@@ -158,14 +158,14 @@ func (p *Planner) addsDamaged(r *directory.Range, to directory.Copyset) bool {
 // nearest returns the planned copyset that costs a range the fewest moves, and of
 // those the one whose new stores can take it now, and are the least loaded.
 func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(directory.Copyset) bool) (best directory.Copyset, found bool) {
-	var bestCost [3]int
+	var bestCost [4]int
 	for _, replica := range r.Replicas() {
 		for _, c := range p.plan.of(pb.StoreOf(replica)) {
-			var cost [3]int // Moves, waits, load.
+			var cost [4]int // Moves, crowded disks, waits, load.
 			usable := allowed(c)
 			for _, id := range c {
 				s := p.at(id)
-				cost[2] += s.replicas
+				cost[3] += s.load()
 				switch {
 				case r.VoterOn(id) && s.Up:
 				case r.VoterOn(id):
@@ -174,13 +174,16 @@ func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(direct
 					usable = false
 				case r.ReplicaOn(id) != 0:
 					cost[0] += 2
-				case !s.roomy():
+				case !s.roomy() || !s.holds(r):
 					usable = false
-				case p.affords(reason, charge{id, true, r.Bytes}):
-					cost[0] += 3
 				default:
 					cost[0] += 3
-					cost[1]++
+					if s.fill(int(r.Bytes)) > pressedFill {
+						cost[1]++
+					}
+					if !p.affords(reason, charge{id, true, r.Bytes}) {
+						cost[2]++
+					}
 				}
 			}
 			if usable && (!found || slices.Compare(cost[:], bestCost[:]) < 0) {
@@ -189,8 +192,8 @@ func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(direct
 		}
 	}
 	if !found {
-		for _, c := range p.lightest(len(p.plan.copysets)) {
-			if allowed(c) {
+		for _, c := range p.lightest() {
+			if allowed(c) && !slices.ContainsFunc(c[:], func(id uint64) bool { return p.lacksRoom(id, r) }) {
 				return c, true
 			}
 		}
@@ -198,12 +201,12 @@ func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(direct
 	return best, found
 }
 
-// lightest returns up to n planned copysets of fit stores that have room, the least loaded first.
-func (p *Planner) lightest(n int) []directory.Copyset {
-	load := func(c directory.Copyset) int { return p.at(c[0]).replicas + p.at(c[1]).replicas + p.at(c[2]).replicas }
+// lightest returns the planned copysets of fit stores that have room, the least loaded first.
+func (p *Planner) lightest() []directory.Copyset {
+	load := func(c directory.Copyset) int { return p.at(c[0]).load() + p.at(c[1]).load() + p.at(c[2]).load() }
 	all := slices.DeleteFunc(slices.Clone(p.plan.copysets), func(c directory.Copyset) bool { return !p.fit(c) })
 	slices.SortStableFunc(all, func(a, b directory.Copyset) int { return cmp.Compare(load(a), load(b)) })
-	return all[:min(n, len(all))]
+	return all
 }
 
 func (p *Planner) fit(c directory.Copyset) bool {

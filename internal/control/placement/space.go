@@ -1,0 +1,72 @@
+package placement
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+)
+
+// A store's fill is the share of its capacity that its data takes. Its capacity is what it could hold before it was short of room.
+//
+// No move for balance takes a store above easyFill, unless the giver stays fuller still. So such a move never
+// raises the stores' excess over easyFill, each move for space lowers it, and the two kinds cannot undo each other for ever.
+const (
+	easyFill = 0.6
+	// A store above pressedFill gives replicas to any that is emptier by fillMargin, however few it has.
+	pressedFill, fillMargin = 0.7, 0.05
+	// reclaimTime is about how long compactions may take to give back the space of a replica that has left.
+	reclaimTime = 5 * time.Minute
+)
+
+// A disk predicts a store's fill from the sizes of its ranges, since what the store reports lags behind its moves.
+type disk struct {
+	capacity float64 // 0 if unknown.
+	// overhead is what the store takes beyond that, such as its Raft log.
+	overhead float64
+	// density is what it takes for each byte of its ranges.
+	density float64
+}
+
+// maxDensity is more than a byte of a range ever takes on disk, so the rest is overhead.
+const maxDensity = 2
+
+// observe takes the store's latest report, and the bytes of the ranges that it has now. A rise of
+// density is believed only slowly, or a store would go on shedding until it had compacted.
+func (d *disk) observe(s Store, bytes int, elapsed time.Duration) {
+	if d.capacity = float64(s.UsedBytes + s.RoomBytes); s.RoomBytes == 0 && !s.ShortOfRoom {
+		d.capacity = 0
+	}
+	density := cmp.Or(d.density, 1)
+	if bytes > 0 {
+		density = min(float64(s.UsedBytes)/float64(bytes), maxDensity)
+	}
+	d.overhead = float64(s.UsedBytes) - density*float64(bytes)
+	if d.density > 0 && density > d.density {
+		density = d.density + (density-d.density)*min(elapsed.Seconds()/reclaimTime.Seconds(), 1)
+	}
+	d.density = density
+}
+
+// fill returns the store's fill once all running tasks are done, and it has been given some more bytes.
+func (s *store) fill(more int) float64 {
+	if s.capacity == 0 {
+		return 0
+	}
+	return (s.overhead + s.density*float64(s.bytes+more)) / s.capacity
+}
+
+func (s *store) pressed() bool { return s.fill(0) > pressedFill }
+
+// holds reports whether the store's disk could take a replica of r.
+func (s *store) holds(r *directory.Range) bool { return s.fill(int(r.Bytes)) <= 1 }
+
+// spares reports whether a move of r for balance leaves the receiver no more crowded than it need be.
+func spares(from, to *store, r *directory.Range) bool {
+	return to.fill(int(r.Bytes)) <= max(easyFill, from.fill(-int(r.Bytes)))
+}
+
+// relieves reports whether a move of r is worth making for the giver's space alone.
+func relieves(from, to *store, r *directory.Range) bool {
+	return from.pressed() && r.Bytes > 0 && from.fill(0)-to.fill(0) >= fillMargin
+}
