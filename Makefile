@@ -2,7 +2,7 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo quick test-in-process test-some-seeds test-race test test-integration test-asleep test-awake test-overload fuzz mutants compare lint proto
+.PHONY: build demo quick test-in-process test-some-seeds test-race test test-integration test-asleep test-awake test-tutorial test-heavy test-overload fuzz mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -50,7 +50,12 @@ test-asleep:
 
 test-awake:
 	go test -tags integration -timeout 45m ./integration/...
+	$(MAKE) -k -j2 test-heavy test-tutorial
+
+test-tutorial:
 	go test -tags integration -run Tutorial ./docs
+
+test-heavy:
 	go test -timeout 30m ./internal/lab/sim -run '^TestOddSeedsInPlaintext$$' -seed 251 -plaintext-seeds 750 # make test has the first 250.
 	integration/heavy.sh '$(SLEEPER)'
 
