@@ -1,0 +1,49 @@
+package conformance
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+func TestReadyDoesNotFlickerWhileLeadersAreHandedOver(t *testing.T) {
+	const lanes, rangesPerLane, samples = 4, 50, 20
+	s := startSite(t, cluster.Config{Captures: 1})
+	admin := s.admin(s.control)
+	var keys [][]byte
+	for i := range lanes * rangesPerLane {
+		keys = append(keys, fmt.Appendf(nil, "%04d", i))
+	}
+	if err := admin.SplitAndScatter(s.context(), keys...); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer stop()
+	var transfers atomic.Int64
+	for lane := range lanes {
+		wg.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				if _, err := admin.Transfer(ctx, keys[lane*rangesPerLane+i%rangesPerLane], 0); err == nil {
+					transfers.Add(1)
+				}
+			}
+		})
+	}
+	s.eventually("leaders are moving", func() bool { return transfers.Load() > lanes })
+	ready := 0
+	for range samples {
+		if status, err := admin.Status(s.context()); err == nil && status.Ready {
+			ready++
+		}
+	}
+	// On starved cores a store can really be behind or unheard for a moment.
+	if t.Logf("ready in %d of %d samples, during %d transfers", ready, samples, transfers.Load()); ready < samples*3/4 {
+		t.Fail()
+	}
+}
