@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -31,7 +32,8 @@ type request struct {
 
 // Timestamps calls deliver, on the Conn's goroutine, with the first of count
 // consecutive timestamps that the oracle handed out after this call began. It
-// tries for as long as the Conn is open.
+// tries for as long as the Conn is open. Calls are answered in order, but of two
+// that overlap, either may get the lower timestamps.
 func (c *Conn) Timestamps(count int, deliver func(first timestamp.TS)) {
 	c.mu.Lock()
 	c.waiting = append(c.waiting, request{count, deliver})
@@ -94,43 +96,102 @@ func (c *Conn) newTimestampClient() *hedge.Client {
 func (c *Conn) isDirect(lane int) bool { return lane < len(c.nodes) }
 func (c *Conn) nodeOf(lane int) int32  { return int32(lane % len(c.nodes)) }
 
-// serveTimestamps hedges one batch of requests at a time, so that callers need no timers, and are answered in order.
+// A flight is a batch of requests that has been sent.
+type flight struct {
+	requests []request
+	client   *hedge.Client
+	landed   chan struct{} // Closed once the fields below are set. It stays open if the Conn closes first.
+	grant    hedge.Grant
+	took     time.Duration
+}
+
+// A dispatcher hedges whole batches of requests, so that callers need no timers, and answers them in order.
+//
+// A control node serves one request of a stream at a time. So each batch in flight has a hedge.Client,
+// and thus streams, to itself.
+type dispatcher struct {
+	*Conn
+	flights []*flight       // The oldest first.
+	idle    []*hedge.Client // No flight uses these.
+	overlap Overlap
+	oracle  int // The lane that granted last.
+
+	sentAt, triedDirectly time.Time
+}
+
 func (c *Conn) serveTimestamps(ctx context.Context) {
-	client := c.newTimestampClient()
-	c.workers.Go(func() { client.Run(ctx) })
-	oracle, triedDirectly := 0, time.Now() // The oracle's lane is the one that granted last.
+	d := dispatcher{Conn: c, triedDirectly: time.Now()}
 	for {
-		batch, count := c.nextBatch()
-		if count == 0 {
-			select {
-			case <-c.wake:
+		var wake, landed <-chan struct{}
+		var due <-chan time.Time
+		if gap, ok := d.overlap.Gap(len(d.flights)); ok {
+			if wait := gap - time.Since(d.sentAt); wait > 0 {
+				due = time.After(wait)
+			} else if batch, count := c.nextBatch(); count > 0 {
+				d.send(ctx, batch, count)
 				continue
-			case <-ctx.Done():
-				return
+			} else {
+				wake = c.wake
 			}
 		}
-		began, forwarded := time.Now(), !c.isDirect(oracle)
-		tryDirectly := forwarded && began.Sub(triedDirectly) > returnEvery
-		if tryDirectly {
-			triedDirectly = began
+		if len(d.flights) > 0 {
+			landed = d.flights[0].landed
 		}
-		grant, err := client.Take(ctx, hedge.Request{Count: count, Use: func(lane int, hedging bool) bool {
-			if hedging {
-				return c.isDirect(lane) || forwarded || time.Since(began) > forwardAfter
-			}
-			return lane == oracle || tryDirectly && c.isDirect(lane)
-		}})
-		if err != nil {
+		select {
+		case <-wake:
+		case <-due:
+		case <-landed:
+			d.deliverOldest()
+		case <-ctx.Done():
 			return
 		}
-		// A node that is cut off answers look-ups from stale data. The node that has just granted is not cut off.
-		oracle = grant.Lane
-		c.favourite.Store(c.nodeOf(oracle))
-		c.failure.Store(nil)
-		for _, r := range batch {
-			r.deliver(grant.First)
-			grant.First += timestamp.TS(r.count)
+	}
+}
+
+func (d *dispatcher) idleClient(ctx context.Context) (client *hedge.Client) {
+	if last := len(d.idle) - 1; last >= 0 {
+		client, d.idle = d.idle[last], d.idle[:last]
+		return client
+	}
+	client = d.newTimestampClient()
+	d.workers.Go(func() { client.Run(ctx) })
+	return client
+}
+
+func (d *dispatcher) send(ctx context.Context, batch []request, count int) {
+	began, oracle, forwarded := time.Now(), d.oracle, !d.isDirect(d.oracle)
+	tryDirectly := forwarded && began.Sub(d.triedDirectly) > returnEvery
+	if tryDirectly {
+		d.triedDirectly = began
+	}
+	f := &flight{requests: batch, client: d.idleClient(ctx), landed: make(chan struct{})}
+	d.flights, d.sentAt = append(d.flights, f), began
+	d.workers.Go(func() {
+		grant, err := f.client.Take(ctx, hedge.Request{Count: count, Use: func(lane int, hedging bool) bool {
+			if hedging {
+				return d.isDirect(lane) || forwarded || time.Since(began) > forwardAfter
+			}
+			return lane == oracle || tryDirectly && d.isDirect(lane)
+		}})
+		if err == nil {
+			f.grant, f.took = grant, time.Since(began)
+			close(f.landed)
 		}
+	})
+}
+
+func (d *dispatcher) deliverOldest() {
+	f := d.flights[0]
+	d.flights, d.idle = slices.Delete(d.flights, 0, 1), append(d.idle, f.client)
+	d.overlap.Observe(f.took)
+	// A node that is cut off answers look-ups from stale data. The node that has just granted is not cut off.
+	d.oracle = f.grant.Lane
+	d.favourite.Store(d.nodeOf(d.oracle))
+	d.failure.Store(nil)
+	first := f.grant.First
+	for _, r := range f.requests {
+		r.deliver(first)
+		first += timestamp.TS(r.count)
 	}
 }
 

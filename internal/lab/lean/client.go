@@ -78,7 +78,8 @@ type Client struct {
 	saturated int
 
 	unstamped []*txn // Waiting for the next request to the oracle.
-	stamping  bool
+	stamping  int    // Requests for timestamps in flight.
+	overlap   pdconn.Overlap
 	stampedAt time.Time
 }
 
@@ -192,8 +193,11 @@ func (c *Client) locked(f func()) {
 // A fixed tick would be simpler, but waking costs more than the work at low rates.
 func (c *Client) setAlarm() {
 	wait := c.timers[0].at.Sub(c.now) // There is always the next sweep.
-	if len(c.unsent) > 0 || len(c.unstamped) > 0 && !c.stamping {
+	if len(c.unsent) > 0 {
 		wait = min(wait, c.cfg.Linger)
+	}
+	if gap, ok := c.overlap.Gap(c.stamping); ok && len(c.unstamped) > 0 {
+		wait = min(wait, max(c.cfg.Linger, gap-c.now.Sub(c.stampedAt)))
 	}
 	if at := c.now.Add(wait); !c.alarmAt.After(c.now) || at.Before(c.alarmAt) {
 		c.alarmAt = at
@@ -201,18 +205,21 @@ func (c *Client) setAlarm() {
 	}
 }
 
-// flushStamps asks the oracle for all waiting transactions, one request at a time.
+// flushStamps asks the oracle for all waiting transactions, as soon as the connection would send the request.
 func (c *Client) flushStamps() {
-	if len(c.unstamped) == 0 || c.stamping || c.now.Sub(c.stampedAt) < c.cfg.Linger {
+	gap, ok := c.overlap.Gap(c.stamping)
+	if len(c.unstamped) == 0 || !ok || c.now.Sub(c.stampedAt) < max(gap, c.cfg.Linger) {
 		return
 	}
 	n := min(len(c.unstamped), pdconn.MaxTimestamps)
 	batch := c.unstamped[:n]
-	c.unstamped, c.stamping, c.stampedAt = c.unstamped[n:], true, c.now
+	c.unstamped, c.stamping, c.stampedAt = c.unstamped[n:], c.stamping+1, c.now
+	sentAt := c.now
 	c.messages += 2
 	c.control.Timestamps(n, func(first timestamp.TS) {
 		c.locked(func() {
-			c.stamping = false
+			c.stamping--
+			c.overlap.Observe(c.now.Sub(sentAt))
 			for i, t := range batch {
 				c.stamped(t, first+timestamp.TS(i))
 			}
