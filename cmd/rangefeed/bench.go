@@ -85,6 +85,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.IntVar(&cfg.Ranges, "ranges", cfg.Ranges, "ranges to split the keys into")
 	f.IntVar(&cfg.Consumers, "consumers", cfg.Consumers, "consumers that read the whole feed")
 	f.IntVar(&cfg.OwnCores, "own-cores", cfg.OwnCores, "keep so many cores for the generators and consumers, and the local nodes off them (default: all share all)")
+	f.DurationVar(&cfg.RoundTrip, "round-trip", 0, "put a proxy before each local node, which adds so much to every round trip")
 	writingFlags(f, &cfg.Writing)
 	f.StringVar(&cfg.Only, "only", "", "play only these `WINDOWS` of hot-key, skewed, overload or awkward-clients, with commas between them")
 	f.DurationVar(&cfg.Patience, "give-up", cfg.Patience, "how long after the end to wait for a frozen cluster, before reporting what there is")

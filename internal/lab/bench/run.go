@@ -41,6 +41,8 @@ type Config struct {
 	// OwnCores, if set, is how many cores the generators and consumers get for themselves. The local
 	// nodes get the others. On shared cores a busy cluster starves its clients, whose locks then live long.
 	OwnCores int
+	// RoundTrip, if set, is added to every round trip to a local node.
+	RoundTrip time.Duration
 	Writing
 	// Only, if set, names the disturbances to play, with commas between them.
 	Only string
@@ -201,7 +203,7 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 	if sc.aged {
 		st.ageStores()
 	}
-	if sc.proxied {
+	if sc.proxied || st.cfg.RoundTrip > 0 {
 		if err := st.putProxies(); err != nil {
 			return Target{}, err
 		}
@@ -211,7 +213,16 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return Target{Control: st.cluster.ControlAddrs(), Capture: st.cluster.CaptureAddrs(), Certs: st.cluster.AdminCerts}, st.cluster.WaitReady(ctx)
+	target := Target{Control: st.cluster.ControlAddrs(), Capture: st.cluster.CaptureAddrs(), Certs: st.cluster.AdminCerts}
+	if st.cfg.RoundTrip > 0 { // Clients go through the proxies too.
+		for i, n := range st.cluster.Controls {
+			target.Control[i] = n.Addr()
+		}
+		for i, n := range st.cluster.Captures {
+			target.Capture[i] = n.Addr()
+		}
+	}
+	return target, st.cluster.WaitReady(ctx)
 }
 
 func (st *stage) tearDown() error {

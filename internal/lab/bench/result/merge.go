@@ -35,6 +35,7 @@ type measured struct {
 	name          string
 	apart         bool
 	lag, delivery samples
+	whole         samples  // From the scheduled start to the checkpoint.
 	age           []Micros // The greatest in each second.
 	lastStale     []Micros // The last moment of each second with an age above staleAge, or 0.
 	woke          Micros
@@ -140,7 +141,7 @@ func (r *run) measure(pieces []piece) (*measured, error) {
 	n := r.plan.Seconds
 	m := &measured{
 		name: pieces[0].Name, apart: pieces[0].Apart,
-		lag: make(samples, n), delivery: make(samples, n), age: make([]Micros, n), lastStale: make([]Micros, n),
+		lag: make(samples, n), whole: make(samples, n), delivery: make(samples, n), age: make([]Micros, n), lastStale: make([]Micros, n),
 	}
 	arrivals := make([]map[timestamp.TS]Micros, len(pieces))
 	for i, p := range pieces {
@@ -166,6 +167,7 @@ func (r *run) measure(pieces []piece) (*measured, error) {
 					}
 				}
 				m.lag.add(ack.At, lag)
+				m.whole.add(ack.At, min(lag, never-ack.Latency)+ack.Latency)
 				if arrived {
 					m.delivery.add(ack.At, delivery)
 				} else if lag == never && Sampled(ack.TS, r.plan.ArrivalStride()) {

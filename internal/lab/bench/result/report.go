@@ -38,6 +38,8 @@ type Figures struct {
 	CommittedRate float64 `json:"committed_per_s"`
 	// Latency is from the scheduled start, of the commits scheduled in the window.
 	Latency Spread `json:"commit_latency_ms"`
+	// Covered is from the scheduled start to the checkpoint, for the worst consumer.
+	Covered Spread `json:"start_to_checkpoint_ms"`
 	// Lag is from the acknowledgement, of the commits acknowledged in the window.
 	// It and the next two are those of the worst consumer.
 	Lag Spread `json:"lag_ms"`
@@ -250,6 +252,8 @@ func (r *run) figures(w Window, usage [][]Usage) Figures {
 			continue
 		}
 		f.Lag = Spread{max(f.Lag.P50, c.Lag.P50), max(f.Lag.P99, c.Lag.P99), max(f.Lag.Max, c.Lag.Max)}
+		whole := m.whole.spread(w)
+		f.Covered = Spread{max(f.Covered.P50, whole.P50), max(f.Covered.P99, whole.P99), max(f.Covered.Max, whole.Max)}
 		f.Age = max(f.Age, c.Age)
 		f.Recovery = max(f.Recovery, millis(slices.Max(m.lastStale[w.From:w.To])-Micros(w.From)*Second))
 	}

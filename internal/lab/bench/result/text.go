@@ -142,6 +142,7 @@ func (r *Report) table(b *strings.Builder) {
 	row("checkpoint age, ms: max", func(w Figures) string { return w.Age.String() })
 	row("  back under 1 s after, ms", func(w Figures) string { return w.Recovery.String() })
 	row("commit latency, ms: p50 / p99 / max", func(w Figures) string { return w.Latency.String() })
+	row("start to checkpoint, ms: p50 / p99 / max", func(w Figures) string { return w.Covered.String() })
 	if slices.ContainsFunc(r.Windows, func(w Figures) bool { return w.WritesResumed > 500 }) {
 		row("  writes resumed after, ms", func(w Figures) string { return w.WritesResumed.String() })
 	}
