@@ -20,5 +20,6 @@ func TuneRuntime(ctx context.Context, memory int64) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxCores {
 		runtime.GOMAXPROCS(maxCores)
 	}
+	relaxTimers()
 	node.TuneCollector(ctx, memory)
 }
