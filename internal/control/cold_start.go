@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // After a cold start, in which no control node has stayed up, control's disks may be old and its clocks slow. The oracle
@@ -123,6 +124,9 @@ func (s *server) endColdStart(ctx context.Context, epoch uint64, now timestamp.T
 		if err := s.oracle.EndTimeline(ctx, timelines.Current()); err != nil {
 			return err
 		}
+	}
+	if err := s.roster.Update(ctx, func(r *pb.RosterRecord) error { s.voidPartingsIfCold(r); return nil }); err != nil {
+		return err
 	}
 	return s.oracle.MarkChecked(ctx, epoch)
 }

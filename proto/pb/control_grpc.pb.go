@@ -24,6 +24,7 @@ const (
 	Control_Timestamps_FullMethodName    = "/rangefeed.v1.Control/Timestamps"
 	Control_Join_FullMethodName          = "/rangefeed.v1.Control/Join"
 	Control_RecordStarts_FullMethodName  = "/rangefeed.v1.Control/RecordStarts"
+	Control_Part_FullMethodName          = "/rangefeed.v1.Control/Part"
 	Control_Attend_FullMethodName        = "/rangefeed.v1.Control/Attend"
 	Control_ListRanges_FullMethodName    = "/rangefeed.v1.Control/ListRanges"
 	Control_LocateKeys_FullMethodName    = "/rangefeed.v1.Control/LocateKeys"
@@ -51,6 +52,8 @@ type ControlClient interface {
 	// RecordStarts shuts out the disks from before some starts of stores, and returns the starts for which that is so.
 	// It leaves out one that another has followed before it was recorded.
 	RecordStarts(ctx context.Context, in *Starts, opts ...grpc.CallOption) (*Starts, error)
+	// Part records that a store has stopped listening to some peers, and ends the absences of those that it hears again.
+	Part(ctx context.Context, in *PartRequest, opts ...grpc.CallOption) (*PartResponse, error)
 	// Attend is held open to every control node. Each direction begins with the
 	// full state and then carries changes, and is never silent for a second.
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Notice], error)
@@ -107,6 +110,16 @@ func (c *controlClient) RecordStarts(ctx context.Context, in *Starts, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Starts)
 	err := c.cc.Invoke(ctx, Control_RecordStarts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) Part(ctx context.Context, in *PartRequest, opts ...grpc.CallOption) (*PartResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PartResponse)
+	err := c.cc.Invoke(ctx, Control_Part_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -231,6 +244,8 @@ type ControlServer interface {
 	// RecordStarts shuts out the disks from before some starts of stores, and returns the starts for which that is so.
 	// It leaves out one that another has followed before it was recorded.
 	RecordStarts(context.Context, *Starts) (*Starts, error)
+	// Part records that a store has stopped listening to some peers, and ends the absences of those that it hears again.
+	Part(context.Context, *PartRequest) (*PartResponse, error)
 	// Attend is held open to every control node. Each direction begins with the
 	// full state and then carries changes, and is never silent for a second.
 	Attend(grpc.BidiStreamingServer[Report, Notice]) error
@@ -268,6 +283,9 @@ func (UnimplementedControlServer) Join(context.Context, *JoinRequest) (*JoinResp
 }
 func (UnimplementedControlServer) RecordStarts(context.Context, *Starts) (*Starts, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method RecordStarts not implemented")
+}
+func (UnimplementedControlServer) Part(context.Context, *PartRequest) (*PartResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Part not implemented")
 }
 func (UnimplementedControlServer) Attend(grpc.BidiStreamingServer[Report, Notice]) error {
 	return status.Errorf(codes.Unimplemented, "method Attend not implemented")
@@ -359,6 +377,24 @@ func _Control_RecordStarts_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).RecordStarts(ctx, req.(*Starts))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_Part_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Part(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Part_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Part(ctx, req.(*PartRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -546,6 +582,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordStarts",
 			Handler:    _Control_RecordStarts_Handler,
+		},
+		{
+			MethodName: "Part",
+			Handler:    _Control_Part_Handler,
 		},
 		{
 			MethodName: "ListRanges",

@@ -682,7 +682,9 @@ type ReplicaRecord struct {
 	// Unset until the replica has received the range.
 	Image *RangeImage `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
 	// Its entries in earlier records of the journal are void.
-	LogFrom       uint64 `protobuf:"varint,6,opt,name=log_from,json=logFrom,proto3" json:"log_from,omitempty"`
+	LogFrom uint64 `protobuf:"varint,6,opt,name=log_from,json=logFrom,proto3" json:"log_from,omitempty"`
+	// The last incarnation of the store in which the replica had caught up with all that it may have forgotten.
+	CaughtUpIn    uint64 `protobuf:"varint,7,opt,name=caught_up_in,json=caughtUpIn,proto3" json:"caught_up_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +757,13 @@ func (x *ReplicaRecord) GetImage() *RangeImage {
 func (x *ReplicaRecord) GetLogFrom() uint64 {
 	if x != nil {
 		return x.LogFrom
+	}
+	return 0
+}
+
+func (x *ReplicaRecord) GetCaughtUpIn() uint64 {
+	if x != nil {
+		return x.CaughtUpIn
 	}
 	return 0
 }
@@ -1194,7 +1203,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"R\n" +
 	"\vMergeIntent\x12)\n" +
 	"\x05right\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05right\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xbb\x01\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xdd\x01\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x1d\n" +
 	"\n" +
@@ -1202,7 +1211,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12.\n" +
 	"\x05image\x18\x05 \x01(\v2\x18.rangefeed.v1.RangeImageR\x05image\x12\x19\n" +
-	"\blog_from\x18\x06 \x01(\x04R\alogFrom\"y\n" +
+	"\blog_from\x18\x06 \x01(\x04R\alogFrom\x12 \n" +
+	"\fcaught_up_in\x18\a \x01(\x04R\n" +
+	"caughtUpIn\"y\n" +
 	"\vStoreRecord\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12/\n" +
 	"\x05peers\x18\x02 \x03(\v2\x19.rangefeed.v1.PeerProcessR\x05peers\x12\x1f\n" +

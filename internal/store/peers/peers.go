@@ -47,6 +47,8 @@ type Self struct {
 	LastRange uint64
 	// Full says that the disk has only its reserve left.
 	Full bool
+	// Returns counts this store's absences that control has ended.
+	Returns uint64
 }
 
 // Config is what a Set needs.

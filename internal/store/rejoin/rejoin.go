@@ -13,7 +13,8 @@
 // The quorums include those of a move that is in its own log or a recovery peer's, since either
 // may have forgotten, or never heard, that the move was committed.
 //
-// Only a recovery peer's answer ends the wait, or control's word that the peer's disk is lost.
+// Only a recovery peer's answer ends the wait, or control's word that the peer's disk is lost
+// or that this store had parted from it (parting.go).
 // Every replica answers, rejoined or not, so none waits for one that is waiting.
 //
 // Holding back only the vote would not do. A leader that has been deposed unawares needs
@@ -47,6 +48,8 @@ type Config struct {
 	// RecordStarts asks control to record incarnations, by store. The answer goes to
 	// [Tracker.StartsRecorded]. If it is nil, every start counts as recorded.
 	RecordStarts func(map[uint64]uint64)
+	// Partings are those that control has handed to this start.
+	Partings []*pb.Parting
 	// States yields at least the states of all the replicas that have not rejoined.
 	States iter.Seq[*State]
 }
@@ -62,6 +65,8 @@ type Tracker struct {
 	stores map[uint64]*storeState
 	kept   map[[2]uint64]State // Of empty replicas that have left memory, by range and id.
 	starts starts
+	// tookPart says that some replica has rejoined.
+	tookPart bool
 }
 
 // NewTracker returns the Tracker of a process that has just begun.
@@ -119,6 +124,7 @@ func (t *Tracker) AfterSplit(parent *State, split logstore.Position, rangeID, id
 	if parent.Rejoined && parent.Through.Before(split) {
 		return NoPast()
 	}
+	s.CaughtUpIn = parent.CaughtUpIn // The disk does not have the range yet, so it did not exist when the store parted.
 	return s
 }
 
@@ -130,7 +136,7 @@ func (t *Tracker) Ask(r Replica, end logstore.Position) {
 	}
 	s.AskAt = now + askAgainAfter
 	ids := slices.DeleteFunc(t.recoveryPeers(r), func(id uint64) bool {
-		return t.vouches(r, id, end) || s.destroyed(id) || t.peers.Of(id).Active && !t.peers.Alive(id)
+		return t.vouches(r, id, end) && !t.wantsCover(r, id, end) || s.destroyed(id) || t.peers.Of(id).Active && !t.peers.Alive(id)
 	})
 	// A store with many replicas asks a great deal at once. To repeat that before it has been read would only lengthen the queue.
 	if slices.ContainsFunc(ids, func(id uint64) bool { return !t.peers.HasEchoed(id, s.askedIn) }) {
@@ -165,6 +171,7 @@ func (t *Tracker) Hear(r Replica, a Answer) (oldDisk bool) {
 	}
 	r.LearnMembers(a.Members)
 	l := s.noteLog(a.From, a.LogEnd)
+	l.noteCovers(a.Covers, a.LogEnd)
 	l.proposedJoint, l.lastTerm, s.appliedTerm = a.ProposedJoint, a.LogEnd.Term, max(s.appliedTerm, a.AppliedTerm)
 	if !s.Rejoined {
 		if s.Term = max(s.Term, a.Term); s.Through.Before(a.LogEnd) {
@@ -188,10 +195,10 @@ func (r Replica) lacks(acked logstore.Position, term uint64) bool {
 // The caller must then raise Raft's term to that of the state.
 func (t *Tracker) TryRejoin(r Replica) bool {
 	s := r.State
-	if !t.coversEveryQuorum(r, func(id uint64) bool { return t.vouches(r, id, s.Through) }) || !t.startsOnRecord(r) {
+	if !t.coversEveryQuorum(r, s.Through, func(id uint64) bool { return t.vouches(r, id, s.Through) }) || !t.startsOnRecord(r) {
 		return false
 	}
-	s.Rejoined = true
+	s.Rejoined, t.tookPart = true, true
 	s.NoteProgress(r.Log)
 	return true
 }
@@ -199,7 +206,7 @@ func (t *Tracker) TryRejoin(r Replica) bool {
 // MayElect reports whether r may help to elect a candidate, perhaps itself, whose log ends at end.
 func (t *Tracker) MayElect(r Replica, candidate uint64, end logstore.Position) bool {
 	vouches := func(id uint64) bool { return id == candidate || t.vouches(r, id, end) }
-	if s := r.State; s.Rejoined && (s.CaughtUp || !end.Before(s.Through) || t.coversEveryQuorum(r, vouches)) {
+	if s := r.State; s.Rejoined && (s.CaughtUp || !end.Before(s.Through) || t.coversEveryQuorum(r, end, vouches)) {
 		return true
 	}
 	t.Ask(r, end) // The peer with the longer log may since have lost what it had not yet synced.
@@ -213,7 +220,7 @@ func (t *Tracker) Awaited(r Replica) []uint64 {
 	if s.CaughtUp || r.Desc == nil && (s.Rejoined || !r.voter()) {
 		return nil
 	}
-	return slices.DeleteFunc(t.recoveryPeers(r), func(id uint64) bool {
+	return slices.DeleteFunc(t.unexcusedPeers(r, s.Through), func(id uint64) bool {
 		if s.Rejoined {
 			return s.destroyed(id) || t.peers.Alive(id) || t.vouches(r, id, r.Log.End())
 		}

@@ -102,6 +102,9 @@ func (t *Tracker) startsOnRecord(r Replica) bool {
 	return all
 }
 
+// OnRecord reports whether control is known to refuse the disks from before this start.
+func (t *Tracker) OnRecord() bool { return t.cfg.First || t.tookPart }
+
 // Recording reports whether some replica waits only for control to record a start.
 func (t *Tracker) Recording() bool { return t.starts.wanted != nil || t.starts.asked != nil }
 

@@ -19,6 +19,8 @@ var beyondAll = logstore.Position{Term: math.MaxUint64, Index: math.MaxUint64}
 type State struct {
 	// Rejoined says that enough recovery peers have answered, and CaughtUp that the replica's log has since reached Through.
 	Rejoined, CaughtUp bool
+	// CaughtUpIn is the last incarnation in which the replica had caught up. It alone is kept on disk. See parting.go.
+	CaughtUpIn uint64
 	// The replica has voted in no term above Term, and helped to commit nothing beyond Through.
 	Term    uint64
 	Through logstore.Position
@@ -41,6 +43,7 @@ type peerLog struct {
 	// proposedJoint is the joint state that it had yet to apply, or nil. Its log then ended in lastTerm.
 	proposedJoint *pb.Range
 	lastTerm      uint64
+	covered       []cover
 }
 
 // NoPast returns the state of a replica that cannot have existed before this process.

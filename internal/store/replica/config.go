@@ -107,4 +107,8 @@ type Config struct {
 	// RecordStarts asks control to record incarnations, by store, and at last calls Host.StartsRecorded. It is
 	// bound by the rules of an Env. If it is nil, every start counts as recorded.
 	RecordStarts func(map[uint64]uint64)
+	// Partings are those that control has handed to this start.
+	Partings []*pb.Parting
+	// Part sends control a request until it has been carried out, and then calls Host.Parted. It is bound by the rules of an Env.
+	Part func(*pb.PartRequest)
 }

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rangefeed/rangefeed/internal/store/parting"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/rejoin"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -15,6 +16,7 @@ type inbox struct {
 	*base
 	peers       *peers.Set
 	rejoin      *rejoin.Tracker
+	parting     *parting.Tracker
 	replicas    *registry
 	roles       *roles
 	replication *replication
@@ -28,6 +30,9 @@ type inbox struct {
 
 // receiveFrame implements [Host.Receive].
 func (in *inbox) receiveFrame(f *peers.Frame) {
+	if !in.parting.Admits(&f.Header) {
+		return
+	}
 	p, news := in.peers.Receive(&f.Header)
 	if news.Behind {
 		in.stopAsOldDisk(p.Store)

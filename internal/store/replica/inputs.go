@@ -106,6 +106,12 @@ func (h *Host) StartsRecorded(recorded map[uint64]uint64) {
 	h.inbox.startsRecorded(recorded)
 }
 
+// Parted says that control has carried out the request that was given to Config.Part.
+func (h *Host) Parted() { h.parting.Recorded() }
+
+// LearnAbsences takes a store's entry in the roster, which says whether the host may part from it.
+func (h *Host) LearnAbsences(s *pb.StoreInfo) { h.parting.Learn(s) }
+
 // SetClusterSize says how many stores there are.
 func (h *Host) SetClusterSize(stores int) { h.watermarks.setClusterSize(stores) }
 
@@ -142,6 +148,13 @@ func (h *Host) Stop() { h.handover.stop() }
 
 // CanHandOver reports whether some led range has a quorum without this store.
 func (h *Host) CanHandOver() (can bool) { return h.handover.canHandOver() }
+
+// PartFromAll ends a planned stop: the host listens to no peer again, and has control record that.
+// It does nothing, and returns false, if this start has taken no part in any range.
+func (h *Host) PartFromAll() bool {
+	h.driver.drain()
+	return h.parter.partFromAll()
+}
 
 // Garbage collection.
 

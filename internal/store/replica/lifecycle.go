@@ -46,6 +46,7 @@ func (lc *lifecycle) create(desc *pb.Range, table *txn.Table, record *pb.Replica
 	if empty != nil {
 		if !p.Rejoined && empty.id == r.id {
 			r.rejoin = empty.rejoin
+			r.rejoin.CaughtUpIn = p.CaughtUpIn
 		}
 		if empty.lead != 0 { // The leader has been refused, and would send a snapshot.
 			ack := &peers.Message{Range: r.rangeID, To: empty.lead, From: r.id, Term: empty.term, RaftType: raftpb.MsgAppResp, Index: firstIndex}

@@ -5,6 +5,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/clock"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
 	"github.com/rangefeed/rangefeed/internal/store/logstore"
+	"github.com/rangefeed/rangefeed/internal/store/parting"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/recent"
@@ -33,8 +34,9 @@ func assemble(cfg Config) *Host {
 		Store: cfg.Store, Incarnation: cfg.Incarnation, Clock: &b.clock, Send: cfg.Env.Send, Grants: h.replicas.grantsTo, BecameSlow: cfg.Env.SlowPeer,
 	})
 	h.rejoin = rejoin.NewTracker(rejoin.Config{
-		Peers: h.peers, Clock: &b.clock, First: cfg.First, RecordStarts: cfg.RecordStarts, States: h.replicas.rejoinStates,
+		Peers: h.peers, Clock: &b.clock, First: cfg.First, RecordStarts: cfg.RecordStarts, Partings: cfg.Partings, States: h.replicas.rejoinStates,
 	})
+	h.parting = parting.NewTracker(h.peers, cfg.Partings)
 	h.watermarks = &watermarks{
 		base: b, peers: h.peers, resolver: h.resolver, observer: cfg.Observer, replicas: h.replicas,
 	}
@@ -80,6 +82,7 @@ func assemble(cfg Config) *Host {
 		base: b, peers: h.peers, rejoin: h.rejoin, replicas: h.replicas, storage: h.storage, roles: h.roles, driver: h.driver,
 	}
 	h.handover = &handover{base: b, peers: h.peers, replicas: h.replicas, roles: h.roles, replication: h.replication}
+	h.parter = &parter{base: b, rejoin: h.rejoin, parting: h.parting, replicas: h.replicas, storage: h.storage, ask: cfg.Part}
 	h.elections = &elections{
 		base: b, peers: h.peers, rejoin: h.rejoin, replicas: h.replicas, roles: h.roles, lifecycle: h.lifecycle,
 		replication: h.replication, driver: h.driver, rejoiner: h.rejoiner, handover: h.handover,
@@ -90,12 +93,12 @@ func assemble(cfg Config) *Host {
 	}
 	h.snapshots = &snapshots{
 		base: b, peers: h.peers, replicas: h.replicas, storage: h.storage, copies: h.copies, driver: h.driver,
-		rejoiner: h.rejoiner, elections: h.elections, remover: h.remover,
+		rejoiner: h.rejoiner, elections: h.elections, remover: h.remover, parting: h.parting,
 	}
 	h.inbox = &inbox{
 		base: b, peers: h.peers, rejoin: h.rejoin, replicas: h.replicas, roles: h.roles, replication: h.replication,
 		merges: h.merges, driver: h.driver, rejoiner: h.rejoiner, handover: h.handover, elections: h.elections,
-		remover: h.remover,
+		remover: h.remover, parting: h.parting,
 	}
 	h.collector = &collector{base: b, replicas: h.replicas, storage: h.storage, spared: timestamp.Max}
 	h.upkeep = &upkeep{

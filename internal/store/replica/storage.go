@@ -42,7 +42,7 @@ type storage struct {
 
 	// held waits for the next sync, and heldInSync for the one that is under way.
 	held, heldInSync           []heldMessage
-	syncing                    bool
+	syncing, syncRequested     bool
 	syncingTo                  uint64 // A record of the journal.
 	syncingSince, lastSyncTime time.Duration
 	tickLateness               time.Duration // How late the latest ticks have been, at the most.
@@ -82,15 +82,23 @@ func (st *storage) sync() {
 	if st.disk.NewBytes > st.limits.JournalBytes || st.unsavedLocks > unsavedRanges*st.limits.UnsavedLocks {
 		st.saveAll()
 	}
-	if st.syncing || len(st.held) == 0 {
+	if st.syncing || len(st.held) == 0 && !st.syncRequested {
 		return
 	}
 	st.held, st.heldInSync = st.heldInSync, st.held
 	st.syncing, st.syncingSince = true, st.clock.Now
+	st.syncRequested = false
 	st.counts.Syncs++
 	wait := st.disk.Sync()
 	st.syncingTo = st.disk.Last
 	st.env.Sync(wait)
+}
+
+// requestSync has all that is written so far synced soon. It returns a count of synced writes that no disk without those has.
+func (st *storage) requestSync() uint64 {
+	st.disk.Commit()
+	st.syncRequested = true
+	return st.disk.Last + 1
 }
 
 // syncTime is about how long a sync takes, rounded down to ticks. A sync waits for a core to begin, to end and to
@@ -115,7 +123,9 @@ func (r *replica) image() *pb.RangeImage {
 }
 
 func (r *replica) record() engine.Pair {
-	return pairOf(replicaKey(r.rangeID), &pb.ReplicaRecord{Replica: r.id, Term: r.term, Vote: r.vote, Image: r.image(), LogFrom: r.logFrom})
+	return pairOf(replicaKey(r.rangeID), &pb.ReplicaRecord{
+		Replica: r.id, Term: r.term, Vote: r.vote, Image: r.image(), LogFrom: r.logFrom, CaughtUpIn: r.rejoin.CaughtUpIn,
+	})
 }
 
 func (st *storage) storeRecord() engine.Pair {
@@ -144,8 +154,14 @@ func (st *storage) write(p engine.Pair) { st.disk.Set(p.Key, p.Value) }
 func (st *storage) save(r *replica) {
 	if r.desc != nil {
 		st.saveLocks(r)
+		st.markCaughtUp(r)
 	}
 	st.write(r.record())
+}
+
+// markCaughtUp reports whether r's record now has to say that r has caught up in this process.
+func (st *storage) markCaughtUp(r *replica) bool {
+	return r.rejoin.MarkCaughtUp(st.peers.Self.Incarnation, r.log.At(r.applied))
 }
 
 func (st *storage) saveLocks(r *replica) {
