@@ -136,7 +136,7 @@ With the later fixes only the reference load was measured again, and it took 4% 
 - **A node checks its data before it writes to it.** A damaged manifest no longer makes a store delete its tables, and a lone control node no longer erases a log that has a gap. A store's start reads its log twice.
   A store leaves another cluster's damaged data alone, and no longer ends when it drops a replica that it cannot read. A control node that is given a peer's `etcd/` rejoins as itself, and one whose disk has filled no longer calls itself damaged.
 - **A control node is removed only on fresh proof,** so a late request, a copy or a wrong `--peer-advertise` can no longer end the cluster. A node that starts now waits until its peers can dial it at its peer address, and says so.
-- **`ready` and `3 up` come from answers that follow the question,** and take in racks, replicas that are behind, cut off or damaged, and control's links and addresses. Together they are [the one check](../docs/runbook.md#when-a-restart-is-safe) before a planned step, and `/healthz` is none.
+- **`ready` and `3 up` come from answers that follow the question,** and take in racks, replicas that are behind, cut off or damaged, and control's links and addresses. Together they are [the one check](../docs/runbook.md#when-a-disk-may-be-emptied) before a planned step, and `/healthz` is none.
   They come true later than they did, and `status` can take a second or two just after a node falls silent. The status has new fields that say why, and there are the metrics `rangefeed_control_ready` and `rangefeed_control_ranges_sharing_racks`. A control node that is not serving exports no count of leaderless or under-replicated ranges, which silenced their alerts.
 - **The oracle no longer counts its own answers.** Control nodes that all share one `--advertise` hand out no timestamps, and `status` says why: give each its own. Any node refuses `--advertise 0.0.0.0:PORT`: name its address, or leave the flag out.
 - **No outage of control, the stores or capture uses up a hold,** so history is kept for that much longer. **`gc` without `--force`** can no longer pass the retention or a hold. A hold at 0 ages from the founding, where it lapsed at once.

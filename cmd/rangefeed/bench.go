@@ -109,6 +109,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.IntVar(&cfg.Local.Shards, "shards", 1, "shards that they divide the keys into")
 	f.Var((*byteSize)(&cfg.HeldBytes), "held", "old rows to put on each of its stores before the run")
 	f.BoolVar(&cfg.Local.TLS, "tls", false, "run the local cluster with mutual TLS")
+	f.StringVar(&cfg.PreviousBinary, "previous-binary", "", "start the local nodes with the release in this `FILE`, for rolling-upgrade")
 	f.Var((*byteSize)(&cfg.CaptureMemory), "capture-memory", "their --memory, if not the default")
 	f.Var((*byteSize)(&cfg.CaptureDisk), "capture-disk", "their --disk, if not the default")
 }

@@ -12,6 +12,13 @@ const shownNodesPerBuild = 3
 
 // writeVersions shows the cluster version, and which nodes run which release if they differ.
 func (v statusView) writeVersions(w io.Writer) {
+	v.writeBuilds(w)
+	if newest, pending := v.Upgrade(); newest > v.ClusterVersion && len(pending) == 0 {
+		fmt.Fprintf(w, "\tall support version %d: run `rangefeed upgrade finalize` once you no longer need a way back\n", newest)
+	}
+}
+
+func (v statusView) writeBuilds(w io.Writer) {
 	switch len(v.Builds) {
 	case 0: // The cluster is from before cluster versions.
 		return

@@ -69,6 +69,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.IntVar(&cfg.Captures, "captures", cfg.Captures, "number of capture nodes; with 0, the bank tests the store alone")
 	f.IntVar(&cfg.Shards, "shards", cfg.Shards, "number of shards among the capture nodes")
 	f.BoolVar(&cfg.Soak, "soak", false, "also check that memory, disk, goroutines and file descriptors end level")
+	f.StringVar(&cfg.PreviousBinary, "previous-binary", "", "begin with the release in this `FILE`, and upgrade, roll back and upgrade again under the load")
 	f.StringVar(&cfg.Dir, "dir", "", "empty `DIR` for the nodes' data, logs and the history (default: a temporary one)")
 	f.BoolVar(&cfg.Keep, "keep", false, "keep that directory after a pass too")
 	asJSON := jsonFlag(cmd)
@@ -87,6 +88,9 @@ the command that repeats the run. It needs Linux, but not root.`,
 		}
 		if cfg.Racks < 0 || slices.Contains(cfg.Faults, fault.RackLoss) && (cfg.Racks < 3 || cfg.Stores < 2*cfg.Racks || cfg.Captures == 0) {
 			return usageErrorf("--racks must be at least zero, and rack-loss needs at least 3, with two stores in each and a capture node")
+		}
+		if cfg.PreviousBinary != "" && (cfg.Controls < 3 || cfg.Captures != 0 && cfg.Captures < 2*cfg.Shards || cfg.Soak) {
+			return usageErrorf("--previous-binary restarts every node with a permit, so it needs three control nodes, two capture nodes for each shard, and no --soak")
 		}
 		if !f.Changed("seed") {
 			cfg.Seed = uint64(rand.Uint32())

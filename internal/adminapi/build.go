@@ -10,3 +10,17 @@ type Build struct {
 	// Nodes are the addresses of control nodes, stores and capture nodes, in order.
 	Nodes []string `json:"nodes"`
 }
+
+// Upgrade returns the newest cluster version that any node supports, and the nodes that do not.
+func (s *Status) Upgrade() (newest uint32, pending []string) {
+	newest = s.ClusterVersion
+	for _, b := range s.Builds {
+		newest = max(newest, b.NewestVersion)
+	}
+	for _, b := range s.Builds {
+		if b.NewestVersion < newest {
+			pending = append(pending, b.Nodes...)
+		}
+	}
+	return newest, pending
+}

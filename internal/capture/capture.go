@@ -79,6 +79,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	defer c.front.Close()
 
 	alarm := newAlarm(n.Dir, n.Metrics)
+	n.SetCatchUpCheck(c.checkCaughtUp)
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Run(gctx) })
 	g.Go(func() error { return n.Serve(gctx) })

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,7 +64,7 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 			Checkpoint: uint64(p.intake.shown(oldest.Resolved)), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Previous.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
 			Readers: readers, HeardStores: p.intake.current.Load().Heard(), Unmoved: uint64(oldest.Resolved) <= p.intake.from.Load(),
-			Build: pb.NewBuild(c.node.Version.Supports()),
+			Build: pb.NewBuild(c.node.Version.Supports()), Process: c.node.Process,
 		})
 		select {
 		case <-ticker.C:
@@ -71,6 +72,14 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 			return
 		}
 	}
+}
+
+// checkCaughtUp is the condition of /readyz: the checkpoint has passed the moment at which the node began to read.
+func (c *capture) checkCaughtUp() error {
+	if p := c.current.Load(); uint64(p.intake.Oldest(span.Span{}).Resolved) <= p.intake.from.Load() {
+		return errors.New("this capture node's checkpoint has yet to move; `rangefeed status` says what holds it")
+	}
+	return nil
 }
 
 func (c *capture) registerMetrics() {

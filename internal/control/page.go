@@ -53,6 +53,9 @@ func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
 	}
 	r.Now = p.last.Add(time.Since(p.lastAt))
 	p.describe(r.Status, captures, p.horizon.Local())
+	if stretches > 0 {
+		p.describeVersions(r.Status, captures)
+	}
 	if !hasOracle {
 		r.Oracle = ""
 	}

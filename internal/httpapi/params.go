@@ -149,6 +149,14 @@ func (p *Params) String(name string) (s string, given bool) {
 	return s, given
 }
 
+// Strings returns a field of the body that is an array of strings.
+func (p *Params) Strings(name string) (list []string) {
+	if v, given := p.raw(name); given && json.Unmarshal(v, &list) != nil {
+		p.Fail("%q must be an array of strings", name)
+	}
+	return list
+}
+
 // Bool returns an input that is true or false, and false if it is left out.
 func (p *Params) Bool(name string) bool {
 	v, given := p.raw(name)

@@ -40,7 +40,7 @@ func (n *Node) checkOrigin(r *http.Request) error {
 	// In plaintext beyond loopback, a browser sends neither header for an image, a frame or a
 	// link. Our own page's requests have a Referer, which another's can withhold but not forge.
 	silent := n.Certs == nil && httpapi.FromBrowser(r) && origin == "" && site == "" && host != "localhost" && !net.ParseIP(host).IsLoopback()
-	if silent && !linkToPage && r.URL.Path != "/healthz" {
+	if silent && !linkToPage && r.URL.Path != "/healthz" && !isProbe(r.URL.Path) {
 		if from, err := url.Parse(r.Referer()); err != nil || from.Host != r.Host {
 			return httpapi.Forbidden("without certificates, this node cannot tell that a browser's request is not from another site's page: "+
 				"open http://%s/, or use curl. A program that passes for a browser can send that address as its Referer", r.Host)

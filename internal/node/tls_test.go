@@ -58,8 +58,9 @@ func TestStrangersAreRefused(t *testing.T) {
 
 	bare := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: admin.ClientConfig().RootCAs}}}
 	if resp, err := bare.Get("https://" + n.Addr + "/healthz"); err == nil {
-		resp.Body.Close()
-		t.Error("a client without a certificate was served")
+		if resp.Body.Close(); resp.StatusCode != http.StatusForbidden {
+			t.Error("a client without a certificate was served")
+		}
 	}
 }
 

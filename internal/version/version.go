@@ -46,7 +46,16 @@ type Range struct {
 }
 
 // Supported returns the versions in which this binary can run.
-func Supported() Range { return Range{max(First, Latest-1), Latest} }
+func Supported() Range {
+	newest := Latest
+	if poseAs == "previous" {
+		newest--
+	}
+	return Range{max(First, newest-1), newest}
+}
+
+// poseAs is set by the linker, only for tests of upgrades. They need a build that stands for the previous release.
+var poseAs string
 
 // Has reports whether v is in the range.
 func (r Range) Has(v Cluster) bool { return r.Oldest <= v && v <= r.Newest }

@@ -34,6 +34,8 @@ type Config struct {
 	Placement placement.Config
 	Live      *live.State
 	Roster    func() *pb.RosterRecord
+	// Stores is like live.State.Stores, and adds the permits.
+	Stores func() []placement.Store
 	// Dial returns a shared connection.
 	Dial func(address string) (*grpc.ClientConn, error)
 	// RangeIDs reserves n ids that were never used, and returns the first.
@@ -81,7 +83,7 @@ func (m *Mover) plan(f func(*placement.Planner, *directory.Directory)) {
 
 func (m *Mover) observeLocked() {
 	m.observed = time.Now()
-	m.planner.Observe(m.observed, m.cfg.Live.Stores(m.cfg.Roster()))
+	m.planner.Observe(m.observed, m.cfg.Stores())
 }
 
 // planAfresh is plan, with the planner told of the stores as they are now.

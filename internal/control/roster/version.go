@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"fmt"
+
 	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -19,6 +21,20 @@ func VersionAtJoin(r *pb.RosterRecord, control, store version.Range) (version.Cl
 		v = control.Newest
 	}
 	return v, store.Admit("this store", v)
+}
+
+// RaiseVersion makes v the active version, if every store that may return last joined with a binary that supports it.
+func RaiseVersion(r *pb.RosterRecord, v version.Cluster) error {
+	if uint32(v) < r.ClusterVersion {
+		return fmt.Errorf("the cluster already has version %d, and only a restore can take it back", r.ClusterVersion)
+	}
+	for _, e := range r.Stores {
+		if err := e.Info.Build.CheckUpgrade(fmt.Sprintf("store %d at %s", e.Info.Id, e.Info.Address), v); err != nil && !e.Info.Lost {
+			return fmt.Errorf("%w, or if it will not return, run `rangefeed store remove %d` once its replicas have been replaced", err, e.Info.Id)
+		}
+	}
+	r.ClusterVersion = uint32(v)
+	return nil
 }
 
 // buildBytes returns the most that a build adds to a store's entry. Each join calls it for every store, for which proto.Size is too slow.

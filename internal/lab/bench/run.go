@@ -63,6 +63,8 @@ type Config struct {
 	// Existing, if it names control nodes, is driven instead of a local cluster.
 	Existing Target
 	Local    cluster.Config
+	// PreviousBinary, if set, is what the local nodes run until a scenario upgrades them.
+	PreviousBinary string
 	// CaptureMemory and CaptureDisk, if set, are the local capture nodes' budgets in bytes.
 	CaptureMemory, CaptureDisk int64
 }
@@ -202,6 +204,9 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 	}
 	if sc.aged {
 		st.ageStores()
+	}
+	for _, n := range st.cluster.Nodes() {
+		n.Binary = st.cfg.PreviousBinary
 	}
 	if sc.proxied || st.cfg.RoundTrip > 0 {
 		if err := st.putProxies(); err != nil {

@@ -232,6 +232,12 @@ func Scenarios() []Scenario {
 			Name: "planned-restart", About: "the stores are stopped and started, one after another", NeedsOwnCluster: true,
 			resize: lasting(60), acts: disturbed(act{"restarts", mainWindow, (*stage).restartStores}),
 		}, {
+			Name: "rolling-upgrade", About: "every node is restarted as soon as it has a permit, and the upgrade is finalized", NeedsOwnCluster: true,
+			acts: disturbed(act{"upgrade", mainWindow, (*stage).upgradeNodes}),
+		}, {
+			Name: "crash-beside-dead", About: "a store dies, and ten seconds later one of its peers is killed and started", NeedsOwnCluster: true,
+			resize: lasting(10), acts: disturbed(act{"store dead", 10, (*stage).killFirstStore}, act{"peer crashes", mainWindow, (*stage).crashSecondStore}),
+		}, {
 			Name: "jitter", About: "80% of 40,000 commits/s, with up to 20 ms of jitter between nodes", NeedsOwnCluster: true, proxied: true,
 			resize: func(c *Config) { c.Rate, c.Seconds = 32_000, 600 }, acts: disturbed(act{"jitter", mainWindow, (*stage).jitter}),
 		}, {

@@ -30,6 +30,7 @@ type Node struct {
 	Dir   string // Its data directory.
 	Log   string // The file that collects its output, across restarts.
 
+	Binary                    string // Replaces the cluster's, unless it is empty.
 	Listen, Advertise         string
 	PeerListen, PeerAdvertise string   // Only with several control nodes.
 	Control                   []string // Replaces the control nodes' advertised addresses for this node.
@@ -130,7 +131,7 @@ func (n *Node) Start() error {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	defer log.Close()
-	cmd := exec.Command(n.cluster.cfg.Binary, n.CommandLine()...)
+	cmd := exec.Command(cmp.Or(n.Binary, n.cluster.cfg.Binary), n.CommandLine()...)
 	cmd.Stdout, cmd.Stderr = log, log
 	// Certificates that were exported for another cluster would make the node refuse this one's clients.
 	cmd.Env = slices.Concat(os.Environ(), []string{"RANGEFEED_CERTS="}, n.Env)

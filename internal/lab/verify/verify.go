@@ -72,6 +72,8 @@ type Config struct {
 	// Soak also demands that every node's use of memory, disk, goroutines and
 	// file descriptors ends level.
 	Soak bool
+	// With a PreviousBinary, the cluster begins with that, and is upgraded, rolled back and upgraded again under the load.
+	PreviousBinary string
 
 	Binary   string    // Default: the running one.
 	Dir      string    // Default: a temporary one. It must be empty.
@@ -117,6 +119,7 @@ func (c Config) Command() string {
 	flag("captures", c.Captures, d.Captures)
 	flag("shards", c.Shards, d.Shards)
 	flag("soak", c.Soak, d.Soak)
+	flag("previous-binary", c.PreviousBinary, d.PreviousBinary)
 	return line
 }
 
@@ -185,7 +188,9 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	}
 	stormy, calm, noteFault := beginStorm(ctx, cfg)
 	defer calm()
-	loadEnded := w.Load(stormy)
+	loaded, endLoad := context.WithCancel(ctx)
+	defer endLoad()
+	loadEnded := w.Load(loaded)
 	var usage []Usage
 	var soak sync.WaitGroup
 	if cfg.Soak {
@@ -199,6 +204,11 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 			fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s: %s, for %.1fs\n",
 				time.Now().Add(-lasted).Format("15:04:05.000"), (w.Now() - lasted).Seconds(), kind, detail, lasted.Seconds())
 		}}
+	go func() {
+		upgrade(ctx, cfg, w, rig, plan)
+		<-stormy.Done()
+		endLoad()
+	}()
 	err = rig.Inject(stormy, plan)
 	calm()
 	<-loadEnded
@@ -301,7 +311,7 @@ func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 	rig, err := fault.NewRig(cluster.Config{Binary: cfg.Binary, Dir: dir,
 		Controls: cfg.Controls, Stores: cfg.Stores, Racks: cfg.Racks, Captures: cfg.Captures, Shards: cfg.Shards,
 		Customize: func(n *cluster.Node) {
-			n.Env = []string{"RANGEFEED_LOG_LEVEL=debug"}
+			n.Binary, n.Env = cfg.PreviousBinary, []string{"RANGEFEED_LOG_LEVEL=debug"}
 			switch {
 			case n.Role == cluster.Control:
 				n.Args = append([]string{"--gc-ttl", cfg.retention().String()}, hastyControl...)

@@ -49,6 +49,8 @@ type Stats struct {
 	Synced uint64
 	// Whole says that every replica has caught up since the start.
 	Whole bool
+	// CatchingUp counts the voters that have not.
+	CatchingUp int
 	// Recording says that some replica waits only for control to record a start.
 	Recording bool
 	Peers     []*pb.PeerStats
@@ -64,6 +66,11 @@ func (mon *monitor) stats() Stats {
 	s.Locks, s.OldTransactions, s.Queued, s.HotKey = mon.quota.Held, mon.pusher.Old(), mon.scheduler.queue.Waiting(), mon.scheduler.hotKeys.Hottest()
 	s.Leaderless, s.Recording = mon.listLeaderless(), mon.rejoin.Recording()
 	waiting, reliedOn := mon.countWaiting(), mon.reliedOn()
+	for _, r := range mon.replicas.catchingUp.members {
+		if r.desc != nil && r.voter() {
+			s.CatchingUp++
+		}
+	}
 	for _, p := range mon.peers.All() {
 		if p.Active {
 			s.Peers = append(s.Peers, &pb.PeerStats{

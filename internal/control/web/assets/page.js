@@ -65,6 +65,11 @@ const captureRow = c => [
   count(c.changes_per_second), bytes(c.memory_bytes), bytes(c.disk_bytes),
 ];
 
+const buildRow = b => [
+  titled(b.release || "an earlier release", `${count(b.nodes.length)} node${b.nodes.length === 1 ? "" : "s"}`),
+  b.newest_version, b.nodes.slice(0, mostStoresInFull).join(", ") + (b.nodes.length > mostStoresInFull ? " and more; see “rangefeed upgrade status”" : ""),
+];
+
 const consumerRow = c => [
   titled(c.name || "unnamed", c.feeds > 0 ? (c.name ? "" : c.address) : c.sink && c.sink !== c.name ? `of sink ${c.sink}` : "not connected"),
   cell(c.tone ?? tone(c.lag_ms), duration(c.lag_ms)),
@@ -111,6 +116,8 @@ function draw(o) {
   drawTable($("consumers"), ["Name", "Lag", "Backlog", "Time to catch up", "Above the horizon", "Hold"], o.consumers.map(consumerRow),
     "None yet. Try “rangefeed tail”.");
   drawTable($("sinks"), ["Name", "State", "Lag", "Commits every", "Last error"], o.sinks.map(sinkRow), "None yet. Try “rangefeed sink”.");
+  $("cluster-version").textContent = `the cluster has version ${o.cluster_version}`;
+  drawTable($("builds"), ["Release", "Supports up to version", "Nodes"], (o.builds ?? []).map(buildRow), "None has reported.");
 }
 
 async function refresh() {

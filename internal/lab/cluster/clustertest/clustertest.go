@@ -23,6 +23,24 @@ const readyTimeout = 90 * time.Second
 // Binary returns the path of an up-to-date rangefeed binary.
 func Binary(t testing.TB) string {
 	t.Helper()
+	return mustBuild(t, buildCurrent)
+}
+
+// PreviousBinary returns one that stands for the previous release, since it does not support the newest cluster version.
+func PreviousBinary(t testing.TB) string {
+	t.Helper()
+	return mustBuild(t, buildPrevious)
+}
+
+var (
+	buildCurrent  = sync.OnceValues(func() (string, error) { return build("rangefeed", "") })
+	buildPrevious = sync.OnceValues(func() (string, error) {
+		return build("rangefeed-previous", "-X github.com/rangefeed/rangefeed/internal/version.poseAs=previous")
+	})
+)
+
+func mustBuild(t testing.TB, build func() (string, error)) string {
+	t.Helper()
 	path, err := build()
 	if err != nil {
 		t.Fatal(err)
@@ -86,7 +104,7 @@ func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
 
 // build shares one binary among the packages of a test run: the first links
 // it, and the others wait for the lock and find it up to date.
-var build = sync.OnceValues(func() (string, error) {
+func build(name, linkerFlags string) (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
@@ -99,7 +117,7 @@ var build = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	binary := filepath.Join(root, "bin", "test", "rangefeed")
+	binary := filepath.Join(root, "bin", "test", name)
 	if err := os.MkdirAll(filepath.Dir(binary), 0o750); err != nil {
 		return "", err
 	}
@@ -111,10 +129,10 @@ var build = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "./cmd/rangefeed")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags="+linkerFlags, "-o", binary, "./cmd/rangefeed")
 	cmd.Dir, cmd.Env = root, append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build rangefeed: %w\n%s", err, out)
 	}
 	return binary, nil
-})
+}

@@ -1,0 +1,100 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/permits"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A survey finds out which nodes the cluster could rely on if another were stopped.
+
+// maxCaptureLag is how far a capture node's checkpoint may trail the stores for the node to stand in for another.
+const maxCaptureLag = 2 * time.Second
+
+// listNodes returns the stores and capture nodes as they have last described themselves, and the control nodes that this one has heard.
+func (s *server) listNodes() (nodes []permits.Node) {
+	for address, process := range s.quorum.Processes() {
+		nodes = append(nodes, permits.Node{Role: permits.Control, Address: address, Process: process})
+	}
+	resolved := s.live.Oldest().Resolved
+	for _, c := range s.live.Captures() {
+		n := permits.Node{Role: permits.Capture, Address: c.Info.Address, Shard: shardOf(c), Process: c.Process}
+		if !c.Up {
+			n.Unfit = "is down"
+		} else if c.Unmoved || resolved.Sub(timestamp.TS(c.Checkpoint)) > maxCaptureLag {
+			n.Unfit = "has yet to catch up"
+		}
+		nodes = append(nodes, n)
+	}
+	stores := s.live.Stores(s.roster.Local())
+	s.live.Directory(func(d *directory.Directory) {
+		for _, store := range stores {
+			if store.Gone() || s.cfg.Placement.Lost(store, 0, time.Now()) && d.Holes() == 0 && d.Store(store.Id).Replicas() == 0 {
+				continue
+			}
+			n := permits.Node{Role: permits.Store, Address: store.Address, Store: store.Id, Rack: store.Rack, Process: store.Incarnation}
+			if !store.Up {
+				n.Unfit = "is down: start it, or wait until its replicas have been replaced"
+			} else if store.Stopping {
+				n.Unfit = "is stopping"
+			}
+			nodes = append(nodes, n)
+		}
+	})
+	return nodes
+}
+
+// survey is listNodes, but takes a store or a control node to be fit only if the nodes have borne that out since the call.
+func (s *server) survey(ctx context.Context) (*permits.Survey, error) {
+	before, err := s.permits.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The processes are read first, so that no answer of an earlier process is taken for a later one's.
+	processes := s.quorum.Processes()
+	nodes := slices.DeleteFunc(s.listNodes(), func(n permits.Node) bool { return n.Role == permits.Control })
+	answers := s.callRoll(ctx, &s.roll)
+	complaints := map[uint64]string{}
+	for id, answer := range answers {
+		for _, peer := range answer.Lagging {
+			complaints[peer] = cmp.Or(complaints[peer], "has yet to catch up")
+		}
+		for _, peer := range answer.Suspected {
+			if !slices.Contains(answers[peer].GetSuspected(), id) || len(answer.Suspected) <= len(answers[peer].GetSuspected()) {
+				complaints[peer] = fmt.Sprintf("is not heard by store %d", id) // Of two that miss each other, the more isolated is blamed.
+			}
+		}
+	}
+	for i, n := range nodes {
+		if n.Role == permits.Store {
+			nodes[i].Unfit = cmp.Or(n.Unfit, judgeAnswer(answers[n.Store]), complaints[n.Store])
+		}
+	}
+	for _, p := range s.quorum.CallRoll(ctx) {
+		n := permits.Node{Role: permits.Control, Address: p.Address, Process: processes[p.Address]}
+		if !p.Up {
+			n.Unfit = "is down or out of touch: see `rangefeed status`"
+		}
+		nodes = append(nodes, n)
+	}
+	return &permits.Survey{Before: before, Nodes: nodes}, nil
+}
+
+func judgeAnswer(answer *pb.RollResponse) string {
+	switch {
+	case answer == nil:
+		return "does not answer"
+	case answer.Damaged:
+		return "is damaged"
+	case len(answer.WaitingReplicas) > 0:
+		return "has yet to rejoin its ranges"
+	}
+	return ""
+}

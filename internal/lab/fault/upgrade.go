@@ -1,0 +1,63 @@
+package fault
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// The kinds under which Upgrade reports its steps.
+const (
+	SwapBinary = "swap-binary"
+	Finalize   = "finalize-upgrade"
+)
+
+// Upgrade takes a cluster that runs the previous binary to its own, back again, and forward again, and then finalizes that.
+// It restarts the nodes in a random order, each with a permit. It may run beside Inject, and gives each step so much patience.
+func (r *Rig) Upgrade(ctx context.Context, plan Plan, previous string, patience time.Duration) error {
+	admin, err := client.NewAdmin(client.AdminConfig{Control: r.ControlAddrs()})
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	in, dice := &injector{Rig: r, Plan: plan}, rand.New(rand.NewPCG(plan.Seed, 1))
+	step := func(kind string, do func(*turn) error) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		t, began := &turn{injector: in, ctx: ctx}, time.Now()
+		if err := do(t); err != nil {
+			return err
+		}
+		plan.Injected(kind, t.detail, time.Since(began))
+		return ctx.Err()
+	}
+	for _, binary := range []string{"", previous, ""} {
+		for _, i := range dice.Perm(len(r.victims)) {
+			if err := step(SwapBinary, func(t *turn) error { return t.swapBinary(admin, r.victims[i], binary) }); err != nil {
+				return err
+			}
+		}
+	}
+	return step(Finalize, func(t *turn) error {
+		version, err := r.FinalizeUpgrade(t.ctx, admin)
+		t.did("to cluster version %d", version)
+		return err
+	})
+}
+
+func (t *turn) swapBinary(admin *client.Admin, v *victim, binary string) error {
+	if err := v.AwaitPermit(t.ctx, admin); err != nil {
+		return err
+	}
+	t.did("%s goes forward", v.Name)
+	if binary != "" {
+		t.did("%s goes back", v.Name)
+	}
+	return t.own([]*victim{v}, func() error {
+		v.Stop()
+		v.Binary = binary
+		return nil
+	})
+}
