@@ -37,7 +37,9 @@ func EndAbsence(r *pb.RosterRecord, id uint64) {
 func VoidPartings(r *pb.RosterRecord) {
 	r.Partings = nil
 	for _, e := range r.Stores {
-		EndAbsence(r, e.Info.Id)
+		if e.Info.Away {
+			EndAbsence(r, e.Info.Id)
+		}
 	}
 }
 

@@ -75,9 +75,10 @@ func TestARestartWhileAnotherStoreIsDownWaitsAndSaysForWhom(t *testing.T) {
 			restarted, away := s.Stores[1], s.Stores[2]
 			waiter, id := s.storeID(restarted), s.storeID(away)
 			s.rangefeed(1, "store", "lost", fmt.Sprint(id)) // It is running.
-			away.Kill()
 			before := s.commit("invoice/1", "a")
-			s.must(restarted.Restart())
+			restarted.Kill() // First, so that it cannot have parted from the other.
+			away.Kill()
+			s.must(restarted.Start())
 			s.must(restarted.WaitHealthy(s.context()))
 			stopped := s.now()
 
