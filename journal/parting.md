@@ -1,0 +1,45 @@
+# Parting: a store restarts while a peer is away
+
+## The problem
+
+A restarted replica [waits for both other voters](bugs/an-old-disk-voted.md), because its disk may be an old copy. Among 400 stores one is nearly always down.
+If a peer of that store then crashed, their ranges stopped, and with them every feed, until a person ran `store lost`.
+
+## The rule
+
+Control stands in for the absent voter. A store stops listening to that peer, syncs, and has control record its count of synced writes. Control admits no disk with a lower count.
+So whatever disk starts next has all that the store ever did with the peer, and the third voter knows the rest. A store that is stopping parts from every peer.
+
+| Rule | Without it | Planted as |
+|---|---|---|
+| The count is synced, and is recorded with the parting | A disk from before the parting is excused | `parting-uncounted`, `parting-unsynced` |
+| No process of the store listens to the peer while control holds the parting | They commit together, and an old disk forgets it | `parting-listens`, `parting-not-inherited`, `parting-outlives-absence` |
+| Only a replica that is marked on disk as caught up is excused | The process that parted may itself have had an old disk | `parting-unmarked` |
+| Every other voter must have answered, so at most one is excused | The range may have moved. With five voters, a commit is lost | `parting-excuses-two` |
+| That voter must itself lack nothing that it did with the peer | See below | `parting-uncovered` |
+| A parting names one absence, and a parting from all serves only the next start | A late copy of a request revives it | `parting-late-copy`, `parting-stop-kept` |
+| A store parts only once its start is on record | An old copy that is started by mistake shuts out the latest disk | `parting-off-record` |
+| A cold start of control voids all partings | Control's old disks revive one | `parting-survives-cold-start` |
+| The returning peer's frames carry the end of its absence | A store that is cut off from control cannot take it back | `parting-no-receipt` |
+| Stores part only from one that control calls away, while at most a third are down, and take it back only over a link that works both ways | A one-way cut causes a write to control every second | `parting-flaps`, `parting-in-mass-outage` |
+| A split that is applied again passes its mark on | A crash amid a split leaves the new range waiting | `parting-split-waits` |
+
+## What we tried first
+
+The prototype gave each store one numbered list of parted peers, which a join used up and from which the store struck a peer off. That left a gap of two seconds after each start, in which a second crash waited again.
+It also needed a receipt for each pair of stores. Now control numbers each store's *absences* instead. A parting lasts for one absence, through any number of restarts, since each new process is handed it and does not listen either.
+One write ends all partings from a peer, and the receipt is one number in the header of its frames.
+
+We considered the store's existing mark that *all* replicas have caught up, in place of a mark for each. It says nothing of a replica that arrives later by snapshot, and one stale replica would deny the excuse to all.
+
+## A wrong guess
+
+We thought that the third voter's log has every commit that the restarted store made after parting. It need not. A leader applies an entry that both followers have synced before it has synced that itself.
+If the parted peer is still in touch with the leader, and the leader then loses power while the other follower's disk is set back, only the parted peer has the commit.
+So an answer now lists the voters that its sender *covers*: all if it has caught up since its own start, and otherwise those from which it had parted too.
+`TestAPeerIsNotExcusedWhileTheLeaderMayHaveLostACommitOfTheirs` loses the commit without that.
+
+## What is left
+
+Two stores that fail within about two seconds cannot have parted, and nothing is excused after a power cut of control. Both still wait for the absent store, or for `store lost`.
+A store that hears a returning peer needs control to end the absence, by its own call or the peer's. If both are cut off from control they stay apart, but then neither has the timestamps to resolve a range.
