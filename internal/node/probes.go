@@ -19,7 +19,7 @@ const maxProbeBytes = 4 << 10
 
 var (
 	errNotServing    = errors.New("this node is not serving yet; its log says what it waits for")
-	errNoCertificate = errors.New("this node needs a client certificate (--certs DIR) for all but /livez and /readyz")
+	errNoCertificate = errors.New("this node needs a client certificate from its own authority (--certs DIR) for all but /livez and /readyz")
 )
 
 // SetCatchUpCheck gives /readyz a further condition. The check returns why the node has yet to catch up, or nil.

@@ -52,8 +52,16 @@ func TestStrangersAreRefused(t *testing.T) {
 
 	forged := certstest.New(t).Dir(certs.Admin, "ada")
 	trust(t, forged, admin)
-	if code, _ := get(n, forged, "/healthz"); code != 0 || checkHealth(t.Context(), dial(t, n, forged)) == nil {
+	if code, _ := get(n, forged, "/healthz"); code != http.StatusForbidden || checkHealth(t.Context(), dial(t, n, forged)) == nil {
 		t.Error("another authority's certificate was served")
+	}
+
+	// Go's client withholds a certificate whose authority the server has not named. This one insists.
+	insistent := forged.ClientConfig()
+	insistent.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &insistent.Certificates[0], nil }
+	if resp, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: insistent}}).Get("https://" + n.Addr + "/healthz"); err == nil {
+		resp.Body.Close()
+		t.Error("another authority's certificate passed the handshake")
 	}
 
 	bare := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: admin.ClientConfig().RootCAs}}}
@@ -97,7 +105,7 @@ func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
 		t.Errorf("the renewed client got %d %s", code, body)
 	}
 	trust(t, left, admin)
-	if code, _ := get(n, left, "/healthz"); code != 0 {
+	if code, _ := get(n, left, "/healthz"); code != http.StatusForbidden {
 		t.Errorf("a certificate of the old authority got %d", code)
 	}
 }
