@@ -35,10 +35,12 @@ fetch_engines() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable
 # The release that pip installs under most versions of Python.
 fetch_python-old() { "$cache/python/bin/pip" install --quiet --disable-pip-version-check --no-deps --target "$1" tikv-client==0.0.3; }
 fetch_ycsb() { (cd ycsb && CGO_ENABLED=0 go build -o "$1/go-ycsb" github.com/pingcap/go-ycsb/cmd/go-ycsb); }
-fetch_seaweedfs() {
-  command -v micromamba >/dev/null || { echo "install micromamba first, which fetches SeaweedFS from conda-forge: see https://mamba.readthedocs.io" >&2 && exit 1; }
-  micromamba create --yes --quiet --prefix "$1" --channel conda-forge seaweedfs=4.18
+conda() {
+  command -v micromamba >/dev/null || { echo "install micromamba first, which fetches servers from conda-forge: see https://mamba.readthedocs.io" >&2 && exit 1; }
+  micromamba create --yes --quiet --channel conda-forge --prefix "$@"
 }
+fetch_seaweedfs() { conda "$1" seaweedfs=4.18; }
+fetch_kubernetes() { conda "$1" kubernetes-helm=4.2.0 kubernetes-server=1.34.3 kubernetes-client=1.34.3 etcd=3.4.16; }
 
 missing=()
 compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || command -v initdb >/dev/null || missing+=(postgresql)
@@ -66,6 +68,7 @@ if [ "${1:-}" = peers ]; then
 fi
 
 once seaweedfs
+once kubernetes
 once ycsb ycsb/go.mod &
 ycsb=$!
 once python python/requirements.txt &
