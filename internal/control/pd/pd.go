@@ -30,6 +30,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/shed"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -53,6 +54,8 @@ type Config struct {
 	Horizon func() timestamp.TS
 	// Timeline returns the current one, as far as the node knows.
 	Timeline func() uint64
+	// Commit returns the protocol that writers are to use.
+	Commit func() sequence.Protocol
 	// Serving returns why the node must not answer, or nil.
 	Serving func() error
 	// AwaitColdStart returns nil once writers may have timestamps, or why not when its context or its patience ends.
@@ -89,7 +92,7 @@ func Register(g *grpc.Server, cfg Config) {
 			unary("GetMembers", s.GetMembers), unary("GetClusterInfo", s.GetClusterInfo), unary("GetGCSafePoint", s.GetGCSafePoint),
 			unary("GetRegion", s.GetRegion), unary("GetPrevRegion", s.GetPrevRegion), unary("GetRegionByID", s.GetRegionByID),
 			unary("ScanRegions", s.ScanRegions), unary("BatchScanRegions", s.BatchScanRegions),
-			unary("GetStore", s.GetStore), unary("GetAllStores", s.GetAllStores),
+			unary("GetStore", s.GetStore), unary("GetAllStores", s.GetAllStores), unary("LoadGlobalConfig", s.LoadGlobalConfig),
 		},
 		Streams: []grpc.StreamDesc{{StreamName: "Tso", ClientStreams: true, ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
 			return s.Tso(&grpc.GenericServerStream[pdpb.TsoRequest, pdpb.TsoResponse]{ServerStream: stream})

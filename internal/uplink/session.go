@@ -1,0 +1,129 @@
+package uplink
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Session is a store's connection to one epoch of the oracle. It is a sequence.Link.
+type Session struct {
+	// Relayed says that it goes through another control node.
+	Relayed bool
+
+	link    *Link
+	control *control
+	stream  pb.Sequencer_SessionClient
+	end     context.CancelFunc
+
+	wake   chan struct{}
+	mu     sync.Mutex
+	unsent *sequence.Up
+}
+
+// OpenSession asks all control nodes for a session, and returns the first that opens. Unless mayRelay is set, that is
+// one with the oracle itself. The session lasts no longer than ctx. OpenSession returns nil if ctx or giveUp ends first.
+func (l *Link) OpenSession(ctx context.Context, mayRelay bool, giveUp <-chan struct{}) (first *Session) {
+	opened := make(chan *Session, len(l.controls))
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for _, c := range l.controls {
+		ctx, end := context.WithCancel(ctx)
+		s := &Session{link: l, control: c, end: end, wake: make(chan struct{}, 1)}
+		defer func() {
+			if s != first {
+				end()
+			}
+		}()
+		wg.Go(func() {
+			for s.open(ctx, mayRelay) != nil {
+				if !sleep.For(ctx, retryPause) {
+					return
+				}
+			}
+			opened <- s
+		})
+	}
+	select {
+	case first = <-opened:
+	case <-giveUp:
+	case <-ctx.Done():
+	}
+	return first
+}
+
+func (s *Session) open(ctx context.Context, mayRelay bool) (err error) {
+	if s.control.refused.Load() {
+		return errControlRefused
+	}
+	if s.stream, err = pb.NewSequencerClient(s.control.conn).Session(ctx, grpc.WaitForReady(true)); err != nil {
+		return err
+	}
+	_ = s.stream.Send(&pb.SessionUp{ClusterId: s.link.ClusterID(), MayRelay: mayRelay}) // Recv says why it failed.
+	first, err := s.stream.Recv()
+	s.Relayed = first.GetRelayed()
+	return err
+}
+
+// Send queues a message, and joins it to any that has yet to be written. The window of votes bounds that.
+func (s *Session) Send(m *sequence.Up) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsent != nil {
+		s.unsent.Append(m)
+		return
+	}
+	s.unsent = m
+	s.wake <- struct{}{}
+}
+
+// Close ends the session.
+func (s *Session) Close() { s.end() }
+
+// Done returns a channel that is closed once the session has ended.
+func (s *Session) Done() <-chan struct{} { return s.stream.Context().Done() }
+
+// Run writes what is sent, and passes on what arrives, until the session ends.
+func (s *Session) Run(receive func(*sequence.Down)) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer s.end()
+	wg.Go(s.write)
+	for {
+		sent, err := s.stream.Recv()
+		if err != nil || s.control.refused.Load() {
+			return
+		}
+		m := sequence.DownOf(sent)
+		if s.link.memory.hear(&pb.Memory{ClusterId: s.link.ClusterID(), Timestamp: uint64(m.Latest())}) != nil {
+			return
+		}
+		receive(m)
+	}
+}
+
+func (s *Session) write() {
+	defer s.end()
+	for {
+		select {
+		case <-s.wake:
+		case <-s.Done():
+			return
+		}
+		s.mu.Lock()
+		m := s.unsent
+		s.unsent = nil
+		s.mu.Unlock()
+		if s.stream.Send(m.Proto()) != nil {
+			return
+		}
+		view, _ := s.link.View()
+		time.Sleep(sequence.VoteGap(len(view.Stores)))
+	}
+}
