@@ -1,0 +1,38 @@
+package store
+
+import (
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
+)
+
+// sequenceForever keeps a session with the oracle open, once the cluster's version has sequenced commits.
+func (s *store) sequenceForever() {
+	for s.node.Version.Active() < version.Sequenced {
+		if !s.pause(reportInterval) {
+			return
+		}
+	}
+	for s.ctx.Err() == nil {
+		for session := s.link.OpenSession(s.ctx, true, nil); session != nil; {
+			session = s.runSession(session)
+		}
+	}
+}
+
+// runSession returns when the session has ended. It gives up a relayed one as soon as the oracle itself answers, and returns the new session.
+func (s *store) runSession(session *uplink.Session) *uplink.Session {
+	direct := make(chan *uplink.Session, 1)
+	if session.Relayed {
+		s.wg.Go(func() {
+			direct <- s.link.OpenSession(s.ctx, false, session.Done())
+			session.Close()
+		})
+	} else {
+		direct <- nil
+	}
+	s.do(func() { s.host.OpenSession(session) })
+	session.Run(func(m *sequence.Down) { s.do(func() { s.host.Sequenced(session, m) }) })
+	s.do(func() { s.host.CloseSession(session) })
+	return <-direct
+}
