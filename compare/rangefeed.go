@@ -6,8 +6,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tikv/client-go/v2/txnkv"
-
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -22,7 +20,7 @@ const ranges = 30
 type rangefeed struct {
 	servers
 	cluster *cluster.Cluster
-	db      *txnkv.Client
+	db      *kv.DB
 	feeds   *client.Client
 }
 
@@ -43,7 +41,7 @@ func startRangefeed(ctx context.Context, cfg config, dir string) (_ system, err 
 	if err := r.split(ctx); err != nil {
 		return nil, err
 	}
-	if r.db, err = kv.Open(ctx, kv.Config{Control: r.cluster.ControlAddrs()}); err != nil {
+	if r.db, err = kv.Connect(ctx, kv.Config{Control: r.cluster.ControlAddrs()}); err != nil {
 		return nil, err
 	}
 	r.onClose(func() { _ = r.db.Close() })
@@ -77,16 +75,12 @@ func (r *rangefeed) pids() (pids []int) {
 }
 
 func (r *rangefeed) write(ctx context.Context, first, n int) error {
-	txn, err := r.db.Begin()
-	if err != nil {
-		return err
+	writes := make([]kv.Write, n)
+	for i := range writes {
+		writes[i] = kv.Write{Key: keyOf(first + i), Value: valueOf(first + i)}
 	}
-	for id := first; id < first+n; id++ {
-		if err := txn.Set(keyOf(id), valueOf(id)); err != nil {
-			return err
-		}
-	}
-	return txn.Commit(ctx)
+	_, err := r.db.Write(ctx, writes...)
+	return err
 }
 
 func (r *rangefeed) live(ctx context.Context) ([]feed, error) {

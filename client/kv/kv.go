@@ -1,4 +1,23 @@
-// Package kv opens TiKV's own Go client on a Rangefeed cluster.
+// Package kv runs transactions on a Rangefeed cluster.
+//
+// [Connect] returns a [DB], which commits in one call where the cluster asks for that, and in two phases otherwise.
+//
+//	db, err := kv.Connect(ctx, kv.Config{Control: []string{"127.0.0.1:7400"}})
+//	...
+//	ts, err := db.Write(ctx, kv.Write{Key: []byte("load/17"), Value: []byte("open")})
+//	...
+//	ts, err = db.Update(ctx, func(txn *kv.Txn) error {
+//		state, _, err := txn.Get(ctx, []byte("load/17"))
+//		if err != nil || string(state) != "open" {
+//			return err
+//		}
+//		return txn.Set([]byte("load/17"), []byte("booked"))
+//	})
+//
+// # TiKV's client
+//
+// [Open] returns TiKV's own Go client, which always commits in two phases. A DB is built on
+// it, so what follows about failures and global variables holds for both.
 //
 // The client is unmodified, and txnkv.NewClient works as well. What Open adds
 // is speed in failures: with its defaults the client needs 14 to 31 seconds to
@@ -54,32 +73,39 @@ type Config struct {
 	Control []string
 	// CA, Cert and Key are the paths of PEM files, for a cluster that uses TLS.
 	CA, Cert, Key string
+	// Commit, if set, is the protocol that a DB uses in place of the one that the cluster asks for. Open ignores it.
+	Commit Protocol
 }
 
-// Open connects to a cluster. It waits for a control node until ctx ends.
+// Open connects TiKV's client to a cluster. It waits for a control node until ctx ends.
 // The caller closes the client.
 func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
+	db, _, err := open(ctx, cfg)
+	return db, err
+}
+
+func open(ctx context.Context, cfg Config) (*txnkv.Client, *pdconn.Conn, error) {
 	tuneClient()
 	security := config.NewSecurity(cfg.CA, cfg.Cert, cfg.Key, nil)
 	tlsConfig, err := security.ToTLSConfig()
 	if err != nil {
-		return nil, fmt.Errorf("load certificates: %w", err)
+		return nil, nil, fmt.Errorf("load certificates: %w", err)
 	}
 	release, err := healthChecks.claim(security)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	dialling := currentFiles(security, tlsConfig)
 	conn, err := pdconn.Open(ctx, cfg.Control, nil, dialling)
 	if err != nil {
 		release()
-		return nil, err
+		return nil, nil, err
 	}
 	control, err := newControl(conn, cfg, dialling, release)
 	if err != nil {
 		conn.Close()
 		release()
-		return nil, fmt.Errorf("connect to control: %w", err)
+		return nil, nil, fmt.Errorf("connect to control: %w", err)
 	}
 	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
 	stores := newStores(dialDirectly(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec()))), dialling)
@@ -87,10 +113,10 @@ func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
 	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon{tikv.NewMockSafePointKV(), conn}, stores)
 	if err != nil {
 		control.Close()
-		return nil, errors.Join(fmt.Errorf("reach the oracle: %w", err), stores.Close())
+		return nil, nil, errors.Join(fmt.Errorf("reach the oracle: %w", err), stores.Close())
 	}
 	stores.db.Store(store)
-	return &txnkv.Client{KVStore: store}, nil
+	return &txnkv.Client{KVStore: store}, conn, nil
 }
 
 // Elections here take well under a second, so no backoff may sleep for long.

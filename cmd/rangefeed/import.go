@@ -96,7 +96,7 @@ func (f adminFlags) writeImport(file *importer.File) error {
 	}
 	defer db.Close()
 	return f.runQuietly(func(admin *client.Admin) error {
-		r, err := file.Write(f.cmd.Context(), db, admin)
+		r, err := file.Write(f.cmd.Context(), db.TiKV(), admin)
 		if err != nil {
 			return fmt.Errorf("the import is unfinished, and the same command resumes it: %w", err)
 		}

@@ -9,16 +9,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
-	tikverr "github.com/tikv/client-go/v2/error"
-	"github.com/tikv/client-go/v2/tikvrpc"
-	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
-	"github.com/tikv/client-go/v2/txnkv"
-	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
@@ -26,7 +20,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/span"
-	storetxn "github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -34,9 +27,8 @@ const (
 	kvConnectTimeout = 5 * time.Second
 	kvTimeout        = 30 * time.Second
 	// kvStopGrace is how long a transaction that is given up gets to remove its locks.
-	kvStopGrace   = time.Second
-	kvMaxAttempts = 10 // Of a transaction that conflicts with others.
-	kvScanBatch   = 32 // Values may be 4 MiB each.
+	kvStopGrace = time.Second
+	kvScanBatch = 32 // Values may be 4 MiB each.
 )
 
 func init() {
@@ -88,12 +80,12 @@ func decodeArgs(args []string, stride int, inBase64 bool) (decoded [][]byte, err
 // A gaveUpError says that a transaction was left unfinished.
 type gaveUpError struct{ error }
 
-// transact runs do in a transaction, until the verb is interrupted or times out.
+// transact connects and runs do, until the verb is interrupted or times out.
 //
 // TiKV's client retries reads and rollbacks for minutes, and takes no context for
 // them. So it runs in a goroutine, which is left behind if it will not stop. The
 // process is about to exit then, and the stores remove any locks that it leaves.
-func (f kvFlags) transact(do func(context.Context, *transaction.KVTxn) error) error {
+func (f kvFlags) transact(do func(context.Context, *kv.DB) error) error {
 	ctx, cancel := context.WithCancelCause(f.cmd.Context())
 	defer cancel(nil)
 	if limit := *f.timeout; limit > 0 {
@@ -107,11 +99,12 @@ func (f kvFlags) transact(do func(context.Context, *transaction.KVTxn) error) er
 		ended := make(chan struct{})
 		go func() {
 			defer close(ended)
-			outcome = f.attempts(ctx, func(txn *transaction.KVTxn) error {
-				err := do(ctx, txn)
-				succeeded.Store(err == nil)
-				return err
-			})
+			var db *kv.DB
+			if db, outcome = f.openKV(ctx); outcome == nil {
+				defer db.Close()
+				outcome = do(ctx, db)
+				succeeded.Store(outcome == nil)
+			}
 		}()
 		select {
 		case <-ended:
@@ -131,7 +124,7 @@ func (f kvFlags) transact(do func(context.Context, *transaction.KVTxn) error) er
 	})
 }
 
-func (f adminFlags) openKV(ctx context.Context) (*txnkv.Client, error) {
+func (f adminFlags) openKV(ctx context.Context) (*kv.DB, error) {
 	cfg := kv.Config{Control: *f.control}
 	if dir, err := certs.Open(*f.certs); err != nil {
 		return nil, err
@@ -140,40 +133,15 @@ func (f adminFlags) openKV(ctx context.Context) (*txnkv.Client, error) {
 	}
 	connecting, cancel := context.WithTimeout(ctx, kvConnectTimeout)
 	defer cancel()
-	return kv.Open(connecting, cfg)
+	return kv.Connect(connecting, cfg)
 }
 
-// attempts runs do in a transaction, and again if that conflicts with another, or the cluster restarts meanwhile.
-func (f kvFlags) attempts(ctx context.Context, do func(*transaction.KVTxn) error) error {
-	db, err := f.openKV(ctx)
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	// The client finishes a commit in the background, which closing it would cut short.
-	var background sync.WaitGroup
-	defer background.Wait()
-	for attempt := 1; ; attempt++ {
-		txn, err := db.Begin()
+func (f kvFlags) write(cmd *cobra.Command, writes []kv.Write) error {
+	err := f.transact(func(ctx context.Context, db *kv.DB) error {
+		ts, err := db.Write(ctx, writes...)
 		if err != nil {
 			return err
 		}
-		txn.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { background.Add(1) }, Post: background.Done})
-		if err := do(txn); !tikverr.IsErrWriteConflict(err) && !storetxn.Restarted(err) || attempt == kvMaxAttempts {
-			return err
-		}
-	}
-}
-
-func (f kvFlags) write(cmd *cobra.Command, stage func(*transaction.KVTxn) error) error {
-	err := f.transact(func(ctx context.Context, txn *transaction.KVTxn) error {
-		if err := stage(txn); err != nil {
-			return err
-		}
-		if err := txn.Commit(ctx); err != nil {
-			return err
-		}
-		ts := timestamp.TS(transaction.TxnProbe{KVTxn: txn}.GetCommitTS())
 		if *f.json {
 			return printJSON(cmd, map[string]any{"ts": ts})
 		}
@@ -189,7 +157,11 @@ func (f kvFlags) write(cmd *cobra.Command, stage func(*transaction.KVTxn) error)
 // scan prints up to limit keys of a span, and returns how many it printed.
 func (f kvFlags) scan(cmd *cobra.Command, keys span.Span, limit uint64, plain func(key, value []byte) string) (int, error) {
 	var n int
-	err := f.transact(func(ctx context.Context, txn *transaction.KVTxn) error {
+	err := f.transact(func(ctx context.Context, db *kv.DB) error {
+		txn, err := db.TiKV().Begin()
+		if err != nil {
+			return err
+		}
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		txn.GetSnapshot().SetScanBatchSize(kvScanBatch)
 		rows, err := txn.GetSnapshot().Iter(keys.Start, keys.End)
@@ -245,43 +217,18 @@ func newKVPut() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		var writes []kv.Write
 		given := map[string]bool{}
 		for pair := range slices.Chunk(pairs, 2) {
 			if given[string(pair[0])] {
 				return usageErrorf("key %q is given more than once, and a transaction writes it once", pair[0])
 			}
 			given[string(pair[0])] = true
+			writes = append(writes, kv.Write{Key: pair[0], Value: pair[1]})
 		}
-		return f.write(cmd, func(txn *transaction.KVTxn) error { return stagePuts(txn, pairs) })
+		return f.write(cmd, writes)
 	}
 	return cmd
-}
-
-// stagePuts gets empty values, which the protocol allows, past the client, which
-// does not: it stages a placeholder, and puts the true value into the request.
-func stagePuts(txn *transaction.KVTxn, pairs [][]byte) error {
-	values := map[string][]byte{}
-	for i := 0; i < len(pairs); i += 2 {
-		values[string(pairs[i])] = pairs[i+1]
-		staged := pairs[i+1]
-		if len(staged) == 0 {
-			staged = []byte{0}
-		}
-		if err := txn.Set(pairs[i], staged); err != nil {
-			return err
-		}
-	}
-	txn.SetRPCInterceptor(interceptor.NewRPCInterceptor("empty values", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
-		return func(store string, req *tikvrpc.Request) (*tikvrpc.Response, error) {
-			if req.Type == tikvrpc.CmdPrewrite {
-				for _, m := range req.Prewrite().GetMutations() {
-					m.Value = values[string(m.GetKey())]
-				}
-			}
-			return next(store, req)
-		}
-	}))
-	return nil
 }
 
 func newKVDelete() *cobra.Command {
@@ -295,12 +242,11 @@ func newKVDelete() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return f.write(cmd, func(txn *transaction.KVTxn) (err error) {
-			for _, key := range keys {
-				err = errors.Join(err, txn.Delete(key))
-			}
-			return err
-		})
+		var writes []kv.Write
+		for _, key := range keys {
+			writes = append(writes, kv.Write{Key: key, Delete: true})
+		}
+		return f.write(cmd, writes)
 	}
 	return cmd
 }

@@ -21,12 +21,16 @@ const adviceLife = 5 * time.Second
 type Advice struct {
 	conn      *Conn
 	sequenced atomic.Bool
-	askedAt   atomic.Pointer[time.Time]
+	askedAt   atomic.Pointer[time.Time] // Nil if the writer has chosen.
 }
 
-// Advice asks control how to commit. If there is no answer, writers begin with two phases.
-func (c *Conn) Advice(ctx context.Context) *Advice {
+// Advice asks control how to commit, unless the writer has chosen a protocol. If there is no answer, it begins with two phases.
+func (c *Conn) Advice(ctx context.Context, chosen sequence.Protocol) *Advice {
 	a := &Advice{conn: c}
+	if chosen != "" {
+		a.sequenced.Store(chosen == sequence.Sequenced)
+		return a
+	}
 	a.askedAt.Store(new(time.Now()))
 	a.ask(ctx)
 	return a
@@ -34,7 +38,7 @@ func (c *Conn) Advice(ctx context.Context) *Advice {
 
 // Sequenced reports whether to send transactions as parts. It never waits.
 func (a *Advice) Sequenced() bool {
-	if at := a.askedAt.Load(); time.Since(*at) > adviceLife && a.askedAt.CompareAndSwap(at, new(time.Now())) {
+	if at := a.askedAt.Load(); at != nil && time.Since(*at) > adviceLife && a.askedAt.CompareAndSwap(at, new(time.Now())) {
 		go a.ask(context.Background()) // It ends within callTimeout, or when the Conn closes.
 	}
 	return a.sequenced.Load()

@@ -45,9 +45,12 @@ func (c *Conn) Timestamps(count int, deliver func(first timestamp.TS)) {
 }
 
 // Timestamp returns a timestamp that the oracle handed out after this call began.
-func (c *Conn) Timestamp(ctx context.Context) (timestamp.TS, error) {
+func (c *Conn) Timestamp(ctx context.Context) (timestamp.TS, error) { return c.Consecutive(ctx, 1) }
+
+// Consecutive is Timestamp for the first of count consecutive timestamps.
+func (c *Conn) Consecutive(ctx context.Context, count int) (timestamp.TS, error) {
 	answer := make(chan timestamp.TS, 1)
-	c.Timestamps(1, func(ts timestamp.TS) { answer <- ts })
+	c.Timestamps(count, func(ts timestamp.TS) { answer <- ts })
 	select {
 	case ts := <-answer:
 		return ts, nil

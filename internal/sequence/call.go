@@ -1,5 +1,11 @@
 package sequence
 
+import (
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
 // A part is a prewrite of TiKV's protocol, with these values in some of its fields.
 const (
 	// Marker, as max_commit_ts, makes the prewrite a part. Its secondaries then list the anchors of all parts.
@@ -25,3 +31,33 @@ const (
 	// Unavailable says that the store takes no parts at present.
 	Unavailable = "this store takes no sequenced commits now: commit in two phases with a new start timestamp"
 )
+
+// lockTTLMillis only tells those who meet a part's lock to wait. No client can end a part.
+const lockTTLMillis = 3000
+
+// Request returns one part of a transaction. The part's first mutation is on its anchor. With no mutations, the request
+// is a cancel, which bars the part or returns its outcome. read is the timestamp of the transaction's reads, or Blind.
+func Request(start timestamp.TS, read uint64, anchors [][]byte, anchor []byte, mutations []*kvrpcpb.Mutation) *kvrpcpb.PrewriteRequest {
+	return &kvrpcpb.PrewriteRequest{
+		MaxCommitTs: Marker, StartVersion: uint64(start), ForUpdateTs: read, LockTtl: lockTTLMillis,
+		Secondaries: anchors, PrimaryLock: anchor, Mutations: mutations,
+	}
+}
+
+// Divide cuts mutations, which are in key order, into parts. It calls beginsRange for each key in turn, which
+// reports whether that is in another range than the one before. It returns nil if the transaction exceeds a limit.
+func Divide(mutations []*kvrpcpb.Mutation, beginsRange func(key []byte) bool) (parts [][]*kvrpcpb.Mutation, anchors [][]byte) {
+	var first, size, largest, list int
+	for i, m := range mutations {
+		if beginsRange(m.Key) || i == 0 {
+			parts, anchors = append(parts, nil), append(anchors, m.Key)
+			first, size, list = i, 0, list+len(m.Key)
+		}
+		parts[len(parts)-1] = mutations[first : i+1]
+		size += len(m.Key) + len(m.Value) + len(mutations[first].Key)
+		if largest = max(largest, size); len(parts) > MaxParts || i-first >= MaxWrites || largest+list > MaxBytes {
+			return nil, nil
+		}
+	}
+	return parts, anchors
+}

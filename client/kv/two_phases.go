@@ -1,0 +1,90 @@
+package kv
+
+import (
+	"context"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	tikverr "github.com/tikv/client-go/v2/error"
+	stockkv "github.com/tikv/client-go/v2/kv"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
+	"github.com/tikv/client-go/v2/txnkv/transaction"
+)
+
+// placeholder stands for an empty value in the stock client, which refuses those.
+var placeholder = []byte{0}
+
+// stage copies the writes into the stock client's transaction.
+func (t *Txn) stage() (err error) {
+	if t.ended {
+		return errEnded
+	}
+	for _, m := range t.mutations {
+		switch {
+		case m.Op == kvrpcpb.Op_Lock:
+			t.stock.GetMemBuffer().UpdateFlags(m.Key, stockkv.SetKeyLocked)
+		case m.Op == kvrpcpb.Op_Del:
+			err = t.stock.Delete(m.Key)
+		case len(m.Value) == 0:
+			err = t.stock.Set(m.Key, placeholder)
+		default:
+			err = t.stock.Set(m.Key, m.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Txn) replacePlaceholders(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+	return func(store string, req *tikvrpc.Request) (*tikvrpc.Response, error) {
+		if req.Type == tikvrpc.CmdPrewrite {
+			for _, m := range req.Prewrite().GetMutations() {
+				if len(m.Value) == len(placeholder) && len(t.mutations[string(m.Key)].GetValue()) == 0 {
+					m.Value = nil
+				}
+			}
+		}
+		return next(store, req)
+	}
+}
+
+func (t *Txn) commitInTwoPhases(ctx context.Context) (Timestamp, error) {
+	if t.stock == nil {
+		if err := t.begin(ctx); err != nil {
+			return 0, err
+		}
+	}
+	if err := t.stage(); err != nil {
+		return 0, err
+	}
+	t.stock.SetRPCInterceptor(interceptor.NewRPCInterceptor("empty values", t.replacePlaceholders))
+	t.stock.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { t.db.tidying.Add(1) }, Post: t.db.tidying.Done})
+	err := t.stock.Commit(ctx)
+	committer := transaction.TxnProbe{KVTxn: t.stock}.GetCommitter()
+	switch {
+	case err == nil:
+		return Timestamp(committer.GetCommitTS()), nil
+	case committer.IsNil() || committer.GetCommitTS() == 0 || !tikverr.IsErrorUndetermined(err) && ctx.Err() == nil:
+		return 0, err
+	}
+	return 0, &UnknownError{err, func(ctx context.Context) (Timestamp, error) {
+		return t.db.endPrimary(ctx, t.Start(), committer.GetPrimaryKey())
+	}}
+}
+
+// endPrimary rolls back a two-phase transaction unless it has committed, and returns its commit timestamp or zero.
+func (db *DB) endPrimary(ctx context.Context, start Timestamp, primary []byte) (Timestamp, error) {
+	reply, err := db.newCourier(ctx).deliver(primary, func(func([]byte) bool) *tikvrpc.Request {
+		return tikvrpc.NewRequest(tikvrpc.CmdCleanup, &kvrpcpb.CleanupRequest{Key: primary, StartVersion: uint64(start)})
+	})
+	if err != nil {
+		return 0, err
+	}
+	ended := reply.(*kvrpcpb.CleanupResponse)
+	if ended.Error != nil {
+		return 0, tikverr.ExtractKeyErr(ended.Error)
+	}
+	return Timestamp(ended.CommitVersion), nil
+}

@@ -1,0 +1,212 @@
+package kv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
+	"github.com/tikv/client-go/v2/txnkv/transaction"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/sequence"
+)
+
+var errEnded = errors.New("the transaction has already been sent: begin another")
+
+// A Txn is a transaction at snapshot isolation. It reads as of its start, and sees its own writes. It sends
+// those only in Commit, so one that is abandoned needs no rollback. It is not safe for concurrent use.
+type Txn struct {
+	db *DB
+	// stock is nil for a transaction of DB.Write, unless that commits in two phases.
+	stock     *transaction.KVTxn
+	mutations map[string]*kvrpcpb.Mutation
+	ended     bool
+}
+
+// Begin starts a transaction. DB.Update also commits it, and retries conflicts.
+func (db *DB) Begin(ctx context.Context) (*Txn, error) {
+	t := &Txn{db: db}
+	if err := t.begin(ctx); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// begin takes two timestamps. The second names a sequenced commit, which leaves the first for a two-phase one if that fails.
+func (t *Txn) begin(ctx context.Context) error {
+	start, err := t.db.timestamps(ctx, 2)
+	if err == nil {
+		t.stock, err = t.db.stock.Begin(tikv.WithStartTS(uint64(start)))
+	}
+	return err
+}
+
+// Start returns the timestamp as of which the transaction reads.
+func (t *Txn) Start() Timestamp { return Timestamp(t.stock.StartTS()) }
+
+// Get returns a key's value, which may be empty, and whether it has one.
+func (t *Txn) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
+	values, err := t.BatchGet(ctx, key)
+	value, found = values[string(key)]
+	return value, found, err
+}
+
+// BatchGet returns the values of those keys that have one. It asks all their ranges at once.
+func (t *Txn) BatchGet(ctx context.Context, keys ...[]byte) (map[string][]byte, error) {
+	values, err := t.db.batchGet(ctx, t.Start(), keys)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		if m := t.mutations[string(key)]; m != nil && m.Op == kvrpcpb.Op_Put {
+			values[string(key)] = bytes.Clone(m.Value)
+		} else if m.GetOp() == kvrpcpb.Op_Del {
+			delete(values, string(key))
+		}
+	}
+	return values, nil
+}
+
+// batchGet takes empty values from the replies, since the stock client leaves them out.
+func (db *DB) batchGet(ctx context.Context, ts Timestamp, keys [][]byte) (map[string][]byte, error) {
+	var mu sync.Mutex
+	values, snapshot := map[string][]byte{}, db.stock.GetSnapshot(uint64(ts))
+	snapshot.SetRPCInterceptor(interceptor.NewRPCInterceptor("empty values", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+		return func(store string, req *tikvrpc.Request) (*tikvrpc.Response, error) {
+			resp, err := next(store, req)
+			if err != nil {
+				return nil, err
+			}
+			reply, _ := resp.Resp.(*kvrpcpb.BatchGetResponse)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, pair := range reply.GetPairs() {
+				if pair.Error == nil && len(pair.Value) == 0 {
+					values[string(pair.Key)] = []byte{}
+				}
+			}
+			return resp, nil
+		}
+	}))
+	entries, err := snapshot.BatchGet(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	for key, entry := range entries {
+		values[key] = entry.Value
+	}
+	return values, nil
+}
+
+// Scan calls each for the keys from start up to end, in order, until that returns false. An empty end is no bound.
+func (t *Txn) Scan(ctx context.Context, start, end []byte, each func(key, value []byte) bool) error {
+	if err := t.stage(); err != nil {
+		return err
+	}
+	rows, err := t.stock.Iter(start, end)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for ; err == nil && rows.Valid(); err = errors.Join(rows.Next(), ctx.Err()) {
+		value := rows.Value()
+		if m := t.mutations[string(rows.Key())]; m != nil && m.Op == kvrpcpb.Op_Put {
+			value = m.Value
+		}
+		if !each(rows.Key(), value) {
+			break
+		}
+	}
+	return err
+}
+
+// Set gives a key a value, which may be empty.
+func (t *Txn) Set(key, value []byte) error { return t.write(Write{Key: key, Value: value}) }
+
+// Delete removes a key.
+func (t *Txn) Delete(key []byte) error { return t.write(Write{Key: key, Delete: true}) }
+
+// Lock makes the transaction conflict with others as if it wrote key, but changes nothing there. Lock a key that
+// you have read and do not write, if the commit must fail should that key have changed.
+func (t *Txn) Lock(key []byte) error {
+	if t.mutations[string(key)] != nil {
+		return nil
+	}
+	return t.add(kvrpcpb.Op_Lock, key, nil)
+}
+
+func (t *Txn) write(w Write) error {
+	if w.Delete {
+		return t.add(kvrpcpb.Op_Del, w.Key, nil)
+	}
+	return t.add(kvrpcpb.Op_Put, w.Key, w.Value)
+}
+
+func (t *Txn) add(op kvrpcpb.Op, key, value []byte) error {
+	switch {
+	case t.ended:
+		return errEnded
+	case len(key) == 0 || len(key) > change.MaxKeyBytes:
+		return fmt.Errorf("a key of %d bytes: keys must have 1 to %d bytes", len(key), change.MaxKeyBytes)
+	case len(value) > change.MaxValueBytes:
+		return fmt.Errorf("the value of %.64q has %d bytes: values may have at most %d", key, len(value), change.MaxValueBytes)
+	case t.mutations == nil:
+		t.mutations = map[string]*kvrpcpb.Mutation{}
+	}
+	t.mutations[string(key)] = &kvrpcpb.Mutation{Op: op, Key: bytes.Clone(key), Value: append([]byte{}, value...)}
+	return nil
+}
+
+// Commit sends the writes, and returns their commit timestamp, or zero if there are none. It uses the protocol
+// that the cluster asks for. A transaction that is too large for one call commits in two phases.
+//
+// After an *UnknownError the transaction may have committed. After any other error it has not, and never will.
+func (t *Txn) Commit(ctx context.Context) (Timestamp, error) {
+	if t.ended {
+		return 0, errEnded
+	}
+	defer func() { t.ended = true }()
+	if len(t.mutations) == 0 {
+		return 0, nil
+	}
+	if t.db.advice.Sequenced() {
+		call := oneCall{db: t.db, read: sequence.Blind}
+		call.mutations = slices.SortedFunc(maps.Values(t.mutations), func(a, b *kvrpcpb.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+		var start Timestamp
+		if t.stock != nil {
+			call.read, start = uint64(t.Start()), t.Start()+1
+		} else {
+			start = t.db.spareStart()
+		}
+		if ts, err := call.commit(ctx, start); !errors.Is(err, errNeedsTwoPhases) {
+			return ts, err
+		}
+	}
+	return t.commitInTwoPhases(ctx)
+}
+
+// An UnknownError says that a commit's answer was lost, and could not be had again in time.
+// TiKV's IsErrorUndetermined recognizes it.
+type UnknownError struct {
+	cause   error
+	resolve func(context.Context) (Timestamp, error)
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("the transaction may or may not have committed: %v", e.cause)
+}
+
+func (e *UnknownError) Unwrap() []error { return []error{e.cause, tikverr.ErrResultUndetermined} }
+
+// Resolve asks the stores again. It returns the commit timestamp, or zero if the transaction has not committed and never
+// will. After an error it may be called again. The stores know the answer for as long as they keep history.
+func (e *UnknownError) Resolve(ctx context.Context) (Timestamp, error) { return e.resolve(ctx) }
