@@ -15,6 +15,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/bench"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 )
 
 // benchGCPercent trades memory for CPU, which the load shares with the cluster.
@@ -116,11 +117,15 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 
 func writingFlags(f *pflag.FlagSet, how *bench.Writing) {
 	f.DurationVar(&how.Linger, "linger", how.Linger, "least time between two messages from a generator to one node")
+	f.Var(&how.Commit, "commit", "sequenced or two-phase (default: as the cluster tells its writers)")
 	f.BoolVar(&how.Stock, "stock", false, "write through TiKV's Go client, with its default settings")
 	f.DurationVar(&how.BusyPause, "busy-retry", 0, "resend a request so long after a store refused it as too busy (default: back off as TiKV's Go client does)")
 }
 
 func checkWriting(how bench.Writing) error {
+	if how.Stock && how.Commit == sequence.Sequenced {
+		return usageErrorf("--stock cannot go with --commit sequenced: TiKV's client commits in two phases")
+	}
 	if how.BusyPause < 0 || how.Stock && how.BusyPause > 0 {
 		return usageErrorf("--busy-retry cannot be negative, nor go with --stock, whose client always backs off")
 	}

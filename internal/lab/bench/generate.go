@@ -12,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -36,6 +37,8 @@ const (
 type Writing struct {
 	// Stock is TiKV's Go client with its default settings, in place of the lean one.
 	Stock bool
+	// Commit, if set, is the lean client's protocol, in place of the one that the cluster asks for.
+	Commit sequence.Protocol
 	// Linger and BusyPause are those of package lean.
 	Linger, BusyPause time.Duration
 }
@@ -72,7 +75,7 @@ func (s *Session) newWriter(ctx context.Context, generator int, how Writing) (*w
 		}
 		return s.writerOn(newStock(db), generator, how), nil
 	}
-	db, err := lean.Open(ctx, lean.Config{Control: s.target.Control, TLS: s.tls(), Linger: how.Linger, Patience: retryPatience})
+	db, err := lean.Open(ctx, lean.Config{Control: s.target.Control, TLS: s.tls(), Linger: how.Linger, Patience: retryPatience, Commit: how.Commit})
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,10 @@ func (c *Client) backOff(call *call, refusal *errorpb.ServerIsBusy) {
 		pause = jittered(firstBusyPause, maxBusyPause, call.busy)
 	}
 	call.busy, call.redirects = call.busy+1, 0
+	if t.anchors != nil {
+		c.partRefusedAsBusy(call, pause)
+		return
+	}
 	if call.kind == prewrite && t.overdue(c.now.Add(pause)) {
 		c.after(t.Deadline.Sub(c.now), func() { c.giveUp(call) })
 		return

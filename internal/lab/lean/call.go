@@ -7,6 +7,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 type kind uint8
@@ -18,6 +21,7 @@ const (
 	rollback
 	heartbeat
 	checkStatus
+	cancelPart
 )
 
 // A call is one request for some keys of a transaction. Every kind is
@@ -49,6 +53,14 @@ func (c *call) request(now time.Time) *tikvpb.BatchCommandsRequest_Request {
 	t, r := c.txn, &tikvpb.BatchCommandsRequest_Request{}
 	start, keys := uint64(t.start), t.keys[c.from:c.to]
 	ttl := uint64((now.Sub(t.started) + cmp.Or(t.TTL, lockTTL)).Milliseconds())
+	if t.anchors != nil {
+		part := sequence.Request(t.start, sequence.Blind, t.anchors, keys[0], nil)
+		if part.Context = c.context; c.kind == prewrite {
+			part.Mutations = t.mutations[c.from:c.to]
+		}
+		r.Cmd = &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: part}
+		return r
+	}
 	switch c.kind {
 	case prewrite:
 		r.Cmd = &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: &kvrpcpb.PrewriteRequest{
@@ -79,6 +91,7 @@ func (c *call) request(now time.Time) *tikvpb.BatchCommandsRequest_Request {
 type answer struct {
 	misrouted *errorpb.Error
 	refusals  []*kvrpcpb.KeyError
+	commit    timestamp.TS // Of a part.
 	status    *kvrpcpb.CheckTxnStatusResponse
 }
 
@@ -90,7 +103,7 @@ func parseAnswer(r *tikvpb.BatchCommandsResponse_Response) (answer, bool) {
 	}
 	switch cmd := r.GetCmd().(type) {
 	case *tikvpb.BatchCommandsResponse_Response_Prewrite:
-		return answer{misrouted: cmd.Prewrite.GetRegionError(), refusals: cmd.Prewrite.GetErrors()}, true
+		return answer{misrouted: cmd.Prewrite.GetRegionError(), refusals: cmd.Prewrite.GetErrors(), commit: timestamp.TS(cmd.Prewrite.GetOnePcCommitTs())}, true
 	case *tikvpb.BatchCommandsResponse_Response_Commit:
 		one = cmd.Commit
 	case *tikvpb.BatchCommandsResponse_Response_BatchRollback:

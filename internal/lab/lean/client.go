@@ -1,7 +1,7 @@
-// Package lean is a two-phase-commit client for load generators.
+// Package lean is a transaction client for load generators.
 //
-// It speaks the same protocol as TiKV's clients, and takes both timestamps
-// from the oracle as they do, but costs a fraction of their CPU: transactions
+// It commits as client/kv's DB.Write does, in one call or in two phases,
+// but costs a fraction of that client's CPU: transactions
 // are state machines under one mutex rather than goroutines, and a store gets
 // at most one message per Config.Linger. It only writes.
 //
@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/pdconn"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -47,12 +48,15 @@ type Config struct {
 	// Patience is how long after its first try a transaction that meets a
 	// conflict still starts over. Default 10 s.
 	Patience time.Duration
+	// Commit, if set, is used in place of the protocol that the cluster asks for.
+	Commit sequence.Protocol
 }
 
 // A Client runs transactions. It is safe for concurrent use.
 type Client struct {
 	cfg     Config
 	control *pdconn.Conn
+	advice  *pdconn.Advice
 	ctx     context.Context //nolint:containedctx // Links and look-ups are started from callbacks, and end with the client.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -81,6 +85,8 @@ type Client struct {
 	stamping  int    // Requests for timestamps in flight.
 	overlap   pdconn.Overlap
 	stampedAt time.Time
+	spares    sequence.Spares
+	unordered int // Spares that are yet to be asked for.
 }
 
 // Open loads the directory of ranges and connects to the stores.
@@ -92,7 +98,7 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{cfg: cfg, control: control, routes: newRouteTable(), links: map[uint64]*link{}}
+	c := &Client{cfg: cfg, control: control, advice: control.Advice(ctx, cfg.Commit), routes: newRouteTable(), links: map[uint64]*link{}}
 	c.ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	c.alarm = time.AfterFunc(time.Hour, func() { c.locked(func() {}) })
 	c.locked(c.sweepLinks)
@@ -208,7 +214,10 @@ func (c *Client) setAlarm() {
 // flushStamps asks the oracle for all waiting transactions, as soon as the connection would send the request.
 func (c *Client) flushStamps() {
 	gap, ok := c.overlap.Gap(c.stamping)
-	if len(c.unstamped) == 0 || !ok || c.now.Sub(c.stampedAt) < max(gap, c.cfg.Linger) {
+	if len(c.unstamped) == 0 {
+		gap = max(gap, orderSparesAfter)
+	}
+	if len(c.unstamped)+c.unordered == 0 || !ok || c.now.Sub(c.stampedAt) < max(gap, c.cfg.Linger) {
 		return
 	}
 	n := min(len(c.unstamped), pdconn.MaxTimestamps)
@@ -216,10 +225,15 @@ func (c *Client) flushStamps() {
 	c.unstamped, c.stamping, c.stampedAt = c.unstamped[n:], c.stamping+1, c.now
 	sentAt := c.now
 	c.messages += 2
-	c.control.Timestamps(n, func(first timestamp.TS) {
+	spares := min(c.unordered, pdconn.MaxTimestamps-n)
+	c.unordered = 0
+	c.control.Timestamps(n+spares, func(first timestamp.TS) {
 		c.locked(func() {
 			c.stamping--
 			c.overlap.Observe(c.now.Sub(sentAt))
+			for i := range spares {
+				c.spares.Add(first+timestamp.TS(n+i), c.now)
+			}
 			for i, t := range batch {
 				c.stamped(t, first+timestamp.TS(i))
 			}

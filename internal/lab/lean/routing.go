@@ -41,6 +41,10 @@ func (c *Client) dispatch(next *call) {
 			size += piece.bytesOf(to)
 		}
 		next = nil
+		if to < piece.to && piece.txn.anchors != nil { // The range has split, and a part cannot.
+			piece.cancel()
+			to = piece.to
+		}
 		// Keys cut from the primary's call wait for it, and follow as secondaries.
 		if to < piece.to && piece.kind != commitPrimary {
 			next = &call{txn: piece.txn, kind: piece.kind, share: share{to, piece.to}, lost: piece.lost}
