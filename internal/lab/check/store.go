@@ -25,7 +25,7 @@ func snapshotIsolation(w *world, r *Result) {
 		}
 	}
 	for _, v := range w.versions {
-		if earlier := w.latest(v.key, v.ts-1); !r.expect(earlier.ts < v.txn.StartTS) {
+		if earlier := w.latest(v.key, v.ts-1); !r.expect(v.txn.Blind || earlier.ts < v.txn.StartTS) {
 			r.explain("%s committed %s over %s, which it had not seen", v.txn, v.position, earlier.position)
 		}
 	}

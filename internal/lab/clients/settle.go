@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -73,10 +74,7 @@ func (w *Workload) nearCommit(dice *rand.Rand, limit history.TS) history.TS {
 
 // conclude records a transaction, after asking the store about an outcome that is unknown or may be torn.
 func (w *Workload) conclude(record history.Txn, primary string, unpin func()) {
-	file := func() {
-		unpin()
-		w.Update(func(h *history.History) { h.Txns = append(h.Txns, record) })
-	}
+	file := func() { w.file(record, unpin) }
 	if record.Outcome == history.Unknown || len(record.Strays) > 0 {
 		w.pursue(func() bool { return w.settle(&record, primary) && w.learnFates(&record) }, file)
 		return
@@ -89,6 +87,14 @@ func (w *Workload) conclude(record history.Txn, primary string, unpin func()) {
 	}
 	file()
 }
+
+func (w *Workload) file(record history.Txn, unpin func()) {
+	unpin()
+	w.Update(func(h *history.History) { h.Txns = append(h.Txns, record) })
+}
+
+// forgottenIn reports whether a client's error quotes a store that has no record of a transaction below the horizon.
+func forgottenIn(err error) bool { return strings.Contains(err.Error(), "outcome is no longer known") }
 
 // pursue repeats an attempt in the background until it succeeds or the workload
 // closes, and then calls done. Recovery is not complete before that.

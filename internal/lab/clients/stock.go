@@ -25,9 +25,11 @@ const (
 	wideKeys     = 400
 )
 
-// commit runs a transaction through the stock client. plan may read, and says
-// what to write.
+// commit runs a transaction through the stock client or through ours. plan may read, and says what to write.
 func (w *Workload) commit(ctx context.Context, kind string, plan func(start history.TS) ([]mutation, error)) error {
+	if w.inOneCall() {
+		return w.commitInOneCall(ctx, kind, plan)
+	}
 	return w.commitThrough(ctx, w.db, kind, plan)
 }
 
@@ -78,6 +80,10 @@ func (w *Workload) commitThrough(ctx context.Context, db *txnkv.Client, kind str
 
 // write commits without reading. How it went is in the history.
 func (w *Workload) write(ctx context.Context, kind string, mutations ...mutation) {
+	if w.writes.Add(1)%3 == 0 {
+		w.writeBlindly(ctx, kind, mutations)
+		return
+	}
 	_ = w.commit(ctx, kind, func(history.TS) ([]mutation, error) { return mutations, nil })
 }
 

@@ -67,7 +67,8 @@ type Workload struct {
 	*history.Recorder
 	cfg  Config
 	keys keyspace
-	db   *txnkv.Client
+	own  *kv.DB        // Commits in one call, whatever the cluster asks for.
+	db   *txnkv.Client // TiKV's client, on the same connections.
 	send rawtxn.Sender // Sends single requests through db.
 	feed *client.Client
 	web  *http.Client
@@ -76,6 +77,8 @@ type Workload struct {
 
 	began   history.TS
 	serial  atomic.Uint64 // Numbers values, lineages and dice.
+	turns   atomic.Uint64 // Alternates the commit protocols.
+	writes  atomic.Uint64 // Every third transaction that reads nothing is sent as blind.
 	calm    atomic.Bool   // Once set, consumers stop stalling and hanging up.
 	horizon atomic.Uint64 // The last that control showed.
 	newest  atomic.Uint64 // The highest timestamp that the oracle has given.
@@ -97,10 +100,11 @@ func Open(ctx context.Context, cfg Config) (_ *Workload, err error) {
 	w.life, w.stop = context.WithCancel(ctx)
 	opening, cancel := context.WithTimeout(ctx, cfg.Patience)
 	defer cancel()
-	if w.db, err = kv.Open(opening, kv.Config{Control: cfg.Control}); err != nil {
+	if w.own, err = kv.Connect(opening, kv.Config{Control: cfg.Control, Commit: kv.Sequenced}); err != nil {
 		w.stop()
 		return nil, err
 	}
+	w.db = w.own.TiKV()
 	w.send = rawtxn.Stock(w.db)
 	defer func() {
 		if err != nil {

@@ -63,7 +63,10 @@ type Txn struct {
 	Interval
 	Kind    string // For people: which behaviour the client acted out.
 	StartTS TS
-	// CommitTS is the last commit timestamp sent, or zero. A client moves on to
+	// Blind says that it read nothing and asked for no check of conflicts. StartTS is then only a timestamp from before it was sent.
+	Blind bool `json:",omitzero"`
+	// CommitTS is the last commit timestamp sent, or the one that a sequenced commit was told, or zero.
+	// A client moves on to
 	// another only when the store has refused the last for good, so no earlier
 	// one can have committed.
 	CommitTS TS      `json:",omitzero"`
