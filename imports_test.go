@@ -38,8 +38,8 @@ func forbidden(from, to string) string {
 		return "sinks and examples are ordinary consumers: add what they need to client/"
 	case within(from, "client") && within(to, "internal/node", "internal/uplink"):
 		return "clients must not link a server"
-	case within(to, "client") && within(from, "internal/sink", "internal/backup", "examples", "internal/capture/serve"):
-		return "" // A capture node reads the other shards as any client would.
+	case within(to, "client") && within(from, "internal/sink", "internal/backup", "examples", "internal/capture/serve", "internal/capture/gateway"):
+		return "" // A capture node reads the other shards, and writes, as any client would.
 	case within(to, parts...):
 		return "the roles meet only through proto/ and the leaves: move what they share into a leaf"
 	}

@@ -27,6 +27,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/capture/gateway"
 	"github.com/rangefeed/rangefeed/internal/capture/previous"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
@@ -77,6 +78,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		return err
 	}
 	defer c.front.Close()
+	defer gateway.New(n, cfg.Control, link.ClusterID).Close()
 
 	alarm := newAlarm(n.Dir, n.Metrics)
 	n.SetCatchUpCheck(c.checkCaughtUp)

@@ -1,0 +1,64 @@
+package kv
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/txnkv/txnlock"
+)
+
+// Once keeps a transaction from being applied twice. Give it a key that names the request and is used for nothing else.
+// If a transaction with that key has committed, Once returns its commit timestamp, and this one should be abandoned.
+// Otherwise it returns zero, and at most one of the transactions that were told so can commit.
+//
+// The key is only locked, so it shows in no scan and no feed. The stores remember it for as long as they keep history.
+func (t *Txn) Once(ctx context.Context, key []byte) (Timestamp, error) {
+	if err := t.Lock(key); err != nil {
+		return 0, err
+	}
+	// A commit above the start conflicts with that lock. One below it has either still its own lock, or a record.
+	courier := t.db.newCourier(ctx)
+	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
+		return tikvrpc.NewRequest(tikvrpc.CmdScanLock, &kvrpcpb.ScanLockRequest{
+			MaxVersion: uint64(t.Start()), StartKey: key, EndKey: slices.Concat(key, []byte{0}), Limit: 1})
+	})
+	if err != nil {
+		return 0, withEnd(ctx, err)
+	}
+	found := reply.(*kvrpcpb.ScanLockResponse)
+	if found.Error != nil {
+		return 0, tikverr.ExtractKeyErr(found.Error)
+	}
+	if len(found.Locks) == 0 {
+		return firstCommit(courier, key)
+	}
+	lock := txnlock.NewLock(found.Locks[0])
+	if _, err := t.db.stock.GetLockResolver().ResolveLocks(courier.backoff, uint64(t.Start()), []*txnlock.Lock{lock}); err != nil {
+		return 0, withEnd(ctx, err)
+	}
+	return 0, tikverr.NewErrWriteConflictWithArgs(uint64(t.Start()), lock.TxnID, 0, key, kvrpcpb.WriteConflict_Optimistic)
+}
+
+// firstCommit returns the oldest commit that is remembered for a key, or zero. No read shows a commit that only
+// locked its key, but a conflict does. So it sends a prewrite that takes no lock, with the oldest start of all.
+func firstCommit(courier *courier, key []byte) (Timestamp, error) {
+	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
+		return tikvrpc.NewRequest(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+			StartVersion: 1, MinCommitTs: 2, PrimaryLock: key, Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_CheckNotExists, Key: key}}})
+	})
+	if err != nil {
+		return 0, err
+	}
+	refusals := reply.(*kvrpcpb.PrewriteResponse).Errors
+	switch {
+	case len(refusals) == 0 || strings.Contains(refusals[0].Retryable, restartedText): // A store looks for conflicts first.
+		return 0, nil
+	case refusals[0].Conflict.GetConflictCommitTs() != 0:
+		return Timestamp(refusals[0].Conflict.ConflictCommitTs), nil
+	}
+	return 0, tikverr.ExtractKeyErr(refusals[0])
+}

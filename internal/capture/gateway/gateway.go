@@ -1,0 +1,149 @@
+// Package gateway reads and writes keys for callers that have only HTTP. It is an
+// ordinary writer of the cluster, and connects only when it is first used.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
+)
+
+const (
+	// maxBodyBytes has room for the largest value in base64, in a condition and in a put.
+	maxBodyBytes = 12 << 20
+	// Requests wait while the bodies of those under way come to maxOpenBytes. Each counts as at least minRequestBytes.
+	maxOpenBytes, minRequestBytes = 32 << 20, 16 << 10
+	// callTimeout outlasts any failover.
+	callTimeout = 15 * time.Second
+)
+
+// A Gateway serves POST /v1/txn and GET /v1/kv.
+type Gateway struct {
+	cfg     kv.Config
+	cluster func() uint64
+	room    *semaphore.Weighted
+
+	connecting *semaphore.Weighted // Guards db.
+	db         *kv.DB
+}
+
+// New adds the routes to a node. cluster returns the id of the node's cluster, which a restore changes.
+func New(n *node.Node, control []string, cluster func() uint64) *Gateway {
+	g := &Gateway{cfg: kv.Config{Control: control}, cluster: cluster, room: semaphore.NewWeighted(maxOpenBytes), connecting: semaphore.NewWeighted(1)}
+	if n.Certs != nil {
+		g.cfg.CA, g.cfg.Cert, g.cfg.Key = n.Certs.Files()
+	}
+	n.HTTP.Route("POST /v1/txn", g.bounded(g.postTxn))
+	n.HTTP.Route("GET /v1/kv", g.bounded(g.getKV))
+	return g
+}
+
+// Close ends the connection to the cluster. Call it once the node has stopped serving.
+func (g *Gateway) Close() {
+	if g.connecting.Acquire(context.Background(), 1) == nil && g.db != nil {
+		_ = g.db.Close() // Every answer has been given.
+	}
+}
+
+type handler = func(http.ResponseWriter, *http.Request) error
+
+// bounded gives a handler its share of time and memory.
+func (g *Gateway) bounded(handle handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
+		defer cancel()
+		size := min(max(r.ContentLength, minRequestBytes), maxBodyBytes)
+		if r.ContentLength < 0 {
+			size = maxBodyBytes
+		}
+		if g.room.Acquire(ctx, size) != nil {
+			return httpapi.Unavailable("this node has too many transactions under way; try again")
+		}
+		defer g.room.Release(size)
+		return handle(w, r.WithContext(ctx))
+	}
+}
+
+func (g *Gateway) connect(ctx context.Context) (_ *kv.DB, err error) {
+	if err := g.connecting.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer g.connecting.Release(1)
+	if g.db != nil {
+		if id := g.db.TiKV().GetClusterID(); id == cmp.Or(g.cluster(), id) {
+			return g.db, nil
+		}
+		_ = g.db.Close() // Its cluster is gone.
+	}
+	if g.db, err = kv.Connect(ctx, g.cfg); err != nil {
+		return nil, refusal(err)
+	}
+	return g.db, nil
+}
+
+func (g *Gateway) getKV(w http.ResponseWriter, r *http.Request) error {
+	p := httpapi.Query(r)
+	key := keyOf(p)
+	if err := p.Err(); err != nil {
+		return err
+	}
+	db, err := g.connect(r.Context())
+	if err != nil {
+		return err
+	}
+	values, err := db.BatchGet(r.Context(), key)
+	if err != nil {
+		return refusal(err)
+	}
+	value, found := values[string(key)]
+	if !found {
+		return httpapi.NotFound("the key %q has no value", key)
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = fmt.Fprintf(w, "{%s,%s}\n", httpapi.AppendField(nil, "key", key), httpapi.AppendField(nil, "value", value)) // The caller has gone.
+	return nil
+}
+
+func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request) error {
+	t, err := parseTxn(httpapi.Body(w, r, maxBodyBytes), node.Caller(r.Context()).Name)
+	if err != nil {
+		return err
+	}
+	db, err := g.connect(r.Context())
+	if err != nil {
+		return err
+	}
+	ts, err := t.run(r.Context(), db)
+	if _, unknown := errors.AsType[*kv.UnknownError](err); unknown {
+		if t.marker != nil {
+			return httpapi.Unavailable("%v; send it again with the same id", err)
+		}
+		return httpapi.Errorf(http.StatusGatewayTimeout, "outcome_unknown", "%v; read its keys to find out, and give transactions an id so that they can be sent again", err)
+	}
+	if err != nil {
+		return refusal(err)
+	}
+	httpapi.WriteJSON(w, map[string]kv.Timestamp{"ts": ts})
+	return nil
+}
+
+// refusal turns an error after which nothing has been written into an answer.
+func refusal(err error) error {
+	if _, ours := errors.AsType[*httpapi.Error](err); ours {
+		return err
+	}
+	if _, why, final := strings.Cut(err.Error(), "tikv aborts txn: "); final { // TiKV's client has no type for this.
+		return httpapi.Errorf(http.StatusUnprocessableEntity, "refused", "%s", why)
+	}
+	return httpapi.Unavailable("%v; try again", err)
+}

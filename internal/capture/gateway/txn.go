@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+)
+
+const (
+	maxEntries = 10_000 // Of each list in a request.
+	maxIDBytes = 256
+	// conditionsPerRead bounds the values that are held at once, which may have 4 MiB each.
+	conditionsPerRead = 16
+	// markerPrefix begins the keys that stand for ids. They are only locked, and never get a value.
+	markerPrefix = "\xff\xffrangefeed/txn/"
+)
+
+var errAnswered = errors.New("a transaction with this id has committed")
+
+// A txn is one request to POST /v1/txn.
+type txn struct {
+	marker     []byte // The key that stands for its id, or nil.
+	conditions []condition
+	writes     []kv.Write
+}
+
+type condition struct {
+	key, value []byte
+	absent     bool
+}
+
+// parseTxn reads a request. Each certificate's name has ids of its own.
+func parseTxn(p *httpapi.Params, caller string) (t txn, err error) {
+	if id, given := p.String("id"); given {
+		if id == "" || len(id) > maxIDBytes {
+			p.Fail(`"id" must have 1 to %d bytes`, maxIDBytes)
+		}
+		t.marker = fmt.Appendf(nil, "%s%x", markerPrefix, sha256.Sum256(fmt.Appendf(nil, "%q%q", caller, id)))
+	}
+	p.Objects("if", maxEntries, func(entry *httpapi.Params) {
+		c := condition{key: keyOf(entry), absent: entry.Bool("absent")}
+		var hasValue bool
+		if c.value, hasValue = entry.Bytes("value"); hasValue == c.absent {
+			entry.Fail(`give either "value" or "absent": true`)
+		}
+		t.conditions = append(t.conditions, c)
+	})
+	written := map[string]bool{}
+	add := func(entry *httpapi.Params, w kv.Write) {
+		if w.Key = keyOf(entry); written[string(w.Key)] {
+			entry.Fail("the key %q is written more than once", w.Key)
+		}
+		written[string(w.Key)], t.writes = true, append(t.writes, w)
+	}
+	p.Objects("put", maxEntries, func(entry *httpapi.Params) {
+		entry.Require("value")
+		value, _ := entry.Bytes("value")
+		if len(value) > change.MaxValueBytes {
+			entry.Fail("the value has %d bytes, and values may have at most %d", len(value), change.MaxValueBytes)
+		}
+		add(entry, kv.Write{Value: value})
+	})
+	p.Objects("delete", maxEntries, func(entry *httpapi.Params) { add(entry, kv.Write{Delete: true}) })
+	if len(t.writes) == 0 {
+		p.Fail(`give at least one "put" or "delete"`)
+	}
+	return t, p.Err()
+}
+
+func keyOf(p *httpapi.Params) []byte {
+	p.Require("key")
+	key, _ := p.Bytes("key")
+	if len(key) == 0 || len(key) > change.MaxKeyBytes {
+		p.Fail("the key has %d bytes, and keys must have 1 to %d", len(key), change.MaxKeyBytes)
+	}
+	return key
+}
+
+func conditionFailed(format string, args ...any) error {
+	return httpapi.Errorf(http.StatusConflict, "condition_failed", format+", so nothing was written", args...)
+}
+
+// run returns the commit timestamp, which is that of the first request if this one repeats its id.
+func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
+	if t.marker == nil && len(t.conditions) == 0 {
+		return db.Write(ctx, t.writes...)
+	}
+	// A request with an id whose conditions fail commits all the same, with no writes, and with this second marker.
+	failedMarker := slices.Concat(t.marker, []byte("/failed"))
+	var first kv.Timestamp
+	var failure error
+	ts, err := db.Update(ctx, func(tx *kv.Txn) (err error) {
+		if t.marker != nil {
+			if first, err = tx.Once(ctx, t.marker); err != nil {
+				return err
+			} else if first != 0 {
+				return firstAnswer(ctx, tx, failedMarker, first)
+			}
+		}
+		switch failure, err = t.check(ctx, tx); {
+		case err != nil:
+			return err
+		case failure == nil:
+			return t.stage(tx)
+		case t.marker != nil:
+			return tx.Lock(failedMarker)
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, errAnswered):
+		return first, nil
+	case err != nil:
+		return 0, err
+	}
+	return ts, failure
+}
+
+func firstAnswer(ctx context.Context, tx *kv.Txn, failedMarker []byte, first kv.Timestamp) error {
+	switch failed, err := tx.Once(ctx, failedMarker); {
+	case err != nil:
+		return err
+	case failed == first:
+		return conditionFailed("a condition did not hold when this id was first sent")
+	}
+	return errAnswered
+}
+
+// check returns the answer for the first condition that does not hold, or nil.
+func (t txn) check(ctx context.Context, tx *kv.Txn) (failure, err error) {
+	for some := range slices.Chunk(t.conditions, conditionsPerRead) {
+		var keys [][]byte
+		for _, c := range some {
+			keys = append(keys, c.key)
+		}
+		values, err := tx.BatchGet(ctx, keys...)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range some {
+			switch value, found := values[string(c.key)]; {
+			case found && c.absent:
+				return conditionFailed("the key %q has a value", c.key), nil
+			case !found && !c.absent:
+				return conditionFailed("the key %q has no value", c.key), nil
+			case !bytes.Equal(value, c.value):
+				return conditionFailed("the key %q has another value", c.key), nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// stage locks the keys of the conditions too, so that those still hold at the commit timestamp.
+func (t txn) stage(tx *kv.Txn) (err error) {
+	for _, w := range t.writes {
+		if w.Delete {
+			err = errors.Join(err, tx.Delete(w.Key))
+		} else {
+			err = errors.Join(err, tx.Set(w.Key, w.Value))
+		}
+	}
+	for _, c := range t.conditions {
+		err = errors.Join(err, tx.Lock(c.key))
+	}
+	return err
+}
