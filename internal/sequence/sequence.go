@@ -13,7 +13,7 @@
 //   - The oracle answers each vote once, and gives all votes of a transaction the same answer.
 //   - A stamp is above the transaction's start and the floor of every vote.
 //   - A stamp is taken after a round that began after the transaction was sent.
-//   - A session carries each stamp before any fence at or above it.
+//   - A session carries its stamps in ascending order, and each before any fence at or above it.
 //
 // The package does no I/O and is not safe for concurrent use.
 package sequence
