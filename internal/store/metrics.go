@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/wire"
 )
 
 // metrics is also the registry of a store's parts. A new store's collectors take
@@ -92,6 +93,13 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge("hot_key_conflicts", "Prewrites that lost on the hottest key in the last second.", func(s stats) uint64 { return uint64(s.HotKey.PerSecond) })
 	counter("pushes", "Pushes sent to the primaries of old locks.", func(s stats) uint64 { return s.Pushes })
 	counter("push_calls", "Calls that carried those pushes, to this store or another.", func(s stats) uint64 { return s.PushCalls })
+	gauge("oracle_session", "1 while the store has a session with the oracle, and so takes sequenced commits.", func(s stats) uint64 { return wire.Flag(s.Parts.InSession) })
+	gauge("pending_votes", "Votes that the oracle has yet to get or to answer.", func(s stats) uint64 { return uint64(s.Parts.Pending) })
+	gauge("parts_in_doubt", "Parts of sequenced commits that hold the checkpoint until the other parts have answered.", func(s stats) uint64 { return uint64(s.Parts.InDoubt) })
+	counter("parts_stamped", "Parts that got a commit timestamp from the oracle.", func(s stats) uint64 { return s.Parts.Stamped })
+	counter("parts_dropped", "Parts that were rolled back because another part was refused or late, or because they could not vote.", func(s stats) uint64 { return s.Parts.Dropped })
+	counter("parts_sealed", "Parts that had to ask the other parts for their outcome, after a fault or a change of leader.", func(s stats) uint64 { return s.Parts.Sealed })
+	counter("parts_refused", "Parts refused for want of a session with the oracle, or of room in it.", func(s stats) uint64 { return s.Parts.Refused })
 	counter("commit_ts_expired", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.CommitsExpired })
 	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
 	counter("replicated_bytes", "Keys and values of committed changes in all replicas, led or not.", func(s stats) uint64 { return s.ReplicatedBytes })

@@ -42,6 +42,7 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 		req.Pushes[i] = &pb.PushRequest_Push{
 			Start: uint64(p.Start), Primary: []byte(p.Primary), Since: uint64(p.Since), MinCommit: uint64(p.MinCommit),
 			Abandoned: p.Abandoned, Evict: p.Evict, Owner: uint64(p.Owner), AliveMillis: uint32(p.Alive.Milliseconds()),
+			Digest: []byte(p.Digest), Question: p.Question,
 		}
 	}
 	response, err := s.pushAnyWay(ctx, call.Store, req)
@@ -59,9 +60,9 @@ func (s *store) answerPushes(ctx context.Context, req *pb.PushRequest) (*pb.Push
 	pushes := make([]txn.Push, len(req.Pushes))
 	for i, p := range req.Pushes {
 		pushes[i] = txn.Push{
-			ID:    txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary), Owner: txn.Owner(p.Owner)},
+			ID:    txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary), Owner: txn.Owner(p.Owner), Digest: string(p.Digest)},
 			Since: timestamp.TS(p.Since), MinCommit: timestamp.TS(p.MinCommit), Abandoned: p.Abandoned, Evict: p.Evict,
-			Alive: time.Duration(p.AliveMillis) * time.Millisecond,
+			Alive: time.Duration(p.AliveMillis) * time.Millisecond, Question: p.Question,
 		}
 	}
 	answers, err := s.push(ctx, pushes)

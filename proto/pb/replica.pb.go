@@ -986,7 +986,11 @@ type PushRequest_Push struct {
 	// Names the certificate that took the sender's locks, or is zero if there was none.
 	Owner uint64 `protobuf:"fixed64,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	// For how many more milliseconds the sender's latest lock shows that the transaction is alive.
-	AliveMillis   uint32 `protobuf:"varint,8,opt,name=alive_millis,json=aliveMillis,proto3" json:"alive_millis,omitempty"`
+	AliveMillis uint32 `protobuf:"varint,8,opt,name=alive_millis,json=aliveMillis,proto3" json:"alive_millis,omitempty"`
+	// Empty unless the transaction is sequenced. The primary is then the anchor of one of its parts.
+	Digest []byte `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The sender is another part, and is sealed. A rollback then says only that this anchor has not committed, and is sealed or barred.
+	Question      bool `protobuf:"varint,10,opt,name=question,proto3" json:"question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1081,20 @@ func (x *PushRequest_Push) GetAliveMillis() uint32 {
 	return 0
 }
 
+func (x *PushRequest_Push) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *PushRequest_Push) GetQuestion() bool {
+	if x != nil {
+		return x.Question
+	}
+	return false
+}
+
 type PushResponse_Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero if the store does not lead the primary's range, and says nothing.
@@ -1163,10 +1181,10 @@ const file_replica_proto_rawDesc = "" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xbf\x02\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xf3\x02\n" +
 	"\vPushRequest\x126\n" +
 	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x12\x17\n" +
-	"\apass_to\x18\x03 \x01(\x04R\x06passTo\x1a\xd8\x01\n" +
+	"\apass_to\x18\x03 \x01(\x04R\x06passTo\x1a\x8c\x02\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1c\n" +
@@ -1176,7 +1194,10 @@ const file_replica_proto_rawDesc = "" +
 	"min_commit\x18\x05 \x01(\x04R\tminCommit\x12\x14\n" +
 	"\x05evict\x18\x06 \x01(\bR\x05evict\x12\x14\n" +
 	"\x05owner\x18\a \x01(\x06R\x05owner\x12!\n" +
-	"\falive_millis\x18\b \x01(\rR\valiveMillisJ\x04\b\x01\x10\x02\"\xae\x01\n" +
+	"\falive_millis\x18\b \x01(\rR\valiveMillis\x12\x16\n" +
+	"\x06digest\x18\t \x01(\fR\x06digest\x12\x1a\n" +
+	"\bquestion\x18\n" +
+	" \x01(\bR\bquestionJ\x04\b\x01\x10\x02\"\xae\x01\n" +
 	"\fPushResponse\x12=\n" +
 	"\bstatuses\x18\x02 \x03(\v2!.rangefeed.v1.PushResponse.StatusR\bstatuses\x1aY\n" +
 	"\x06Status\x12\x1d\n" +

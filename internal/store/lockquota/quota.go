@@ -83,7 +83,7 @@ func New(limit txn.Size, tables Tables, silent func(primary string) bool) *Quota
 func (q *Quota) Count(t *txn.Table, sign int) {
 	q.Held.Keys += sign * t.Size().Keys
 	q.Held.Bytes += sign * t.Size().Bytes
-	q.Open += sign * len(t.Holders())
+	q.Open += sign * t.Open()
 }
 
 // A census is what the last call of Review found.

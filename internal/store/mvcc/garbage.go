@@ -74,7 +74,7 @@ func FindOldMarkers(r engine.Reader, sp span.Span, horizon timestamp.TS, limit i
 		switch {
 		case len(s.Garbage) >= limit:
 			s.Resume = bytes.Clone(v.Key)
-		case v.TS <= horizon:
+		case max(v.TS, v.Start) <= horizon:
 			s.discard(v, len(v.Value))
 		}
 		return s.Resume == nil

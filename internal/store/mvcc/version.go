@@ -3,7 +3,7 @@
 // A version is an immutable fact: writing it twice changes nothing. Recovery,
 // snapshots and the feed all lean on that.
 //
-// A key's changes are stored oldest first, which is the order the feed wants. Rollbacks, signatures and
+// A key's changes are stored oldest first, which is the order the feed wants. Rollbacks, signatures, stamps and
 // commits of keys that were only locked are *markers*, and lie in another part of the engine.
 // A client can pile up any number of them on one key, so no read may have to step over them.
 // For the same reason the engine's key says all about a version but its value, which may be
@@ -35,6 +35,9 @@ const (
 	Touch
 	// Signature stands beside the commit of a primary. Its value says whose commit that was.
 	Signature
+	// Stamp stands for the commit of a part's anchor, and its value is the transaction's digest. So that one seek
+	// finds it, its TS is the transaction's start, and its Start is the commit timestamp. It needs cluster version 2.
+	Stamp
 )
 
 // IsChange reports whether readers and the feed see a version of this kind.
@@ -118,7 +121,7 @@ func decodeKey(key []byte) (Version, error) {
 		Key: key[1 : end-2], Kind: Kind(key[kindAt]),
 		TS: timestamp.TS(binary.BigEndian.Uint64(key[tsAt:])), Start: timestamp.TS(binary.BigEndian.Uint64(key[end+9:])),
 	}
-	if v.Kind < Put || v.Kind > Signature || v.Kind.IsChange() != isChange {
+	if v.Kind < Put || v.Kind > Stamp || v.Kind.IsChange() != isChange {
 		return Version{}, ErrMalformed
 	}
 	if bytes.IndexByte(v.Key, 0) >= 0 {

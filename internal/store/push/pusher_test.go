@@ -259,7 +259,7 @@ func TestRequestsThatWaitForPushesDoNotTakeThePlacesOfHoldersFarBehind(t *testin
 	r.age.Duration, r.age.periodEnd = maxAge, time.Hour // Or the rotation would come round to it at the next tick.
 	r.answer(call, txn.Status{MinCommit: slow.MinCommit()})
 	for _, call := range r.tick().Calls {
-		if _, pushed := call.pushOf[slow.ID]; pushed {
+		if _, pushed := call.pushOf[subject{ID: slow.ID}]; pushed {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
+	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/recent"
@@ -33,6 +34,7 @@ type applier struct {
 	quota       *lockquota.Quota
 	resolver    *resolver.Resolver
 	pusher      *push.Pusher
+	parts       *parts.Tracker
 	recent      *recent.Log
 	txns        *txn.Applier
 	observer    Observer

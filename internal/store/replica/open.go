@@ -6,6 +6,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
 	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/internal/store/parting"
+	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/recent"
@@ -41,14 +42,15 @@ func assemble(cfg Config) *Host {
 		base: b, peers: h.peers, resolver: h.resolver, observer: cfg.Observer, replicas: h.replicas,
 	}
 	h.pusher = push.New(h.watermarks.settled)
-	h.watermarks.pusher = h.pusher
+	h.parts = parts.NewTracker(&b.clock, h.pusher.Ask)
+	h.watermarks.pusher, h.watermarks.parts = h.pusher, h.parts
 	h.quota = lockquota.New(cfg.Limits.Transaction, h.replicas, h.pusher.Silent)
 
 	h.storage = &storage{base: b, peers: h.peers, quota: h.quota, replicas: h.replicas, disk: disk, unsaved: newSet()}
 	h.proposer = &proposer{base: b, replicas: h.replicas}
 	h.roles = &roles{
 		base: b, peers: h.peers, resolver: h.resolver, observer: cfg.Observer, results: results, replicas: h.replicas,
-		watermarks: h.watermarks,
+		watermarks: h.watermarks, parts: h.parts,
 	}
 	h.lifecycle = &lifecycle{
 		base: b, peers: h.peers, rejoin: h.rejoin, results: results, replicas: h.replicas, storage: h.storage, roles: h.roles,
@@ -57,7 +59,7 @@ func assemble(cfg Config) *Host {
 	h.replication = &replication{base: b, peers: h.peers, replicas: h.replicas, copies: h.copies, backlogs: map[uint64]*backlog{}}
 	h.applier = &applier{
 		base: b, peers: h.peers, rejoin: h.rejoin, quota: h.quota, resolver: h.resolver, pusher: h.pusher, recent: h.recent,
-		txns: txns, observer: cfg.Observer, results: results, replicas: h.replicas, watermarks: h.watermarks,
+		parts: h.parts, txns: txns, observer: cfg.Observer, results: results, replicas: h.replicas, watermarks: h.watermarks,
 		storage: h.storage, roles: h.roles, lifecycle: h.lifecycle, replication: h.replication,
 	}
 	h.merges = &merges{base: b, peers: h.peers, replicas: h.replicas, storage: h.storage, proposer: h.proposer}
@@ -67,12 +69,12 @@ func assemble(cfg Config) *Host {
 	}
 	h.scheduler = &scheduler{
 		base: b, peers: h.peers, quota: h.quota, resolver: h.resolver, pusher: h.pusher, txns: txns, replicas: h.replicas,
-		storage: h.storage, proposer: h.proposer, copies: h.copies, waiting: newSet(), confirming: newSet(),
+		parts: h.parts, storage: h.storage, proposer: h.proposer, copies: h.copies, waiting: newSet(), confirming: newSet(),
 	}
 	h.scheduler.queue = admission.NewQueue(cfg.Limits.Admission, h.scheduler.refuse)
 	h.pushes = &pushes{
 		base: b, peers: h.peers, pusher: h.pusher, replicas: h.replicas, storage: h.storage, scheduler: h.scheduler,
-		expiring: map[txn.ID]bool{},
+		parts: h.parts, expiring: map[txn.ID]bool{},
 	}
 	h.driver = &driver{
 		base: b, peers: h.peers, results: results, replicas: h.replicas, storage: h.storage, roles: h.roles,

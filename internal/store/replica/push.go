@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
@@ -14,6 +15,7 @@ type pushes struct {
 	*base
 	peers     *peers.Set
 	pusher    *push.Pusher
+	parts     *parts.Tracker
 	replicas  *registry
 	storage   *storage
 	scheduler *scheduler
@@ -49,6 +51,11 @@ func (ps *pushes) do(work push.Work) {
 
 // pushed implements [Host.Pushed].
 func (ps *pushes) pushed(call *push.Call, answers []txn.Status) {
+	for i, answer := range answers[:min(len(answers), len(call.Pushes))] {
+		if call.Pushes[i].Sequenced() { // The floors of later votes must cover a stamp before it is written.
+			ps.clock.Observe(answer.Commit)
+		}
+	}
 	ps.do(ps.pusher.Returned(call, answers))
 }
 
@@ -71,6 +78,9 @@ func (ps *pushes) answer(pushes []txn.Push, done func([]txn.Status)) {
 		answers[i] = pushed.Status
 		if pushed.Read != nil {
 			reads = append(reads, read{&answers[i], pushed.Read})
+		}
+		if pushed.Seal != nil {
+			ps.parts.Seal(pushed.Seal)
 		}
 		if pushed.Abandoned {
 			ps.expire(p)

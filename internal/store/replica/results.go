@@ -35,6 +35,9 @@ func (rs *results) decide(r *replica, e *raftpb.Entry, tookEffect bool) {
 			// This cannot wait for delivery: the next entry may move the locks, or begin a term that must forget their writer.
 			if req := d.request; req != nil && req.evaluated.Effects.Locks() {
 				r.table.Credit(req.evaluated.Effects, req.Command.Writer)
+				if req.Command.Part != nil && r.leader == req.leader {
+					req.anchor = r.table.Lift(req.evaluated.Effects)
+				}
 			}
 		}
 		rs.decided = append(rs.decided, d)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -15,6 +16,7 @@ type roles struct {
 	*base
 	peers      *peers.Set
 	resolver   *resolver.Resolver
+	parts      *parts.Tracker
 	observer   Observer
 	results    *results
 	replicas   *registry
@@ -62,6 +64,7 @@ func (ro *roles) stepDown(r *replica) {
 	if l.serving {
 		ro.led--
 		r.table.Lead(0)
+		ro.parts.SealAll(r.table)
 		ro.results.wake(&r.unconfirmed)
 		ro.resolver.Remove(&l.resolved)
 		ro.observer.Unlead(r.rangeID)

@@ -10,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/latch"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
+	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
@@ -27,6 +28,7 @@ type scheduler struct {
 	quota    *lockquota.Quota
 	resolver *resolver.Resolver
 	pusher   *push.Pusher
+	parts    *parts.Tracker
 	txns     *txn.Applier
 	replicas *registry
 	storage  *storage
@@ -38,6 +40,7 @@ type scheduler struct {
 	waiting    set          // Has requests parked.
 	confirming set          // Has requests parked until its leader is confirmed.
 	wokenAt    timestamp.TS // The highest fence when those who wait for a higher one were last woken.
+	sequenced  timestamp.TS // What the parts' Sequenced was then.
 	ahead      ahead
 	// hotKeys paces the prewrites that lose, and idleKeys other requests that get nowhere.
 	hotKeys, idleKeys admission.HotKeys
@@ -92,7 +95,7 @@ func (sch *scheduler) refuse(req *Request) {
 	sch.counts.RefusedQueued++
 	switch {
 	case req.Command.Kind == txn.Locks:
-		req.Done(txn.BeginAgain(errQueueFull), nil)
+		sch.refuseLocks(req, txn.BeginAgain(errQueueFull))
 	case req.Command.Rollback: // It frees no lock. After ServerIsBusy it would come again for minutes.
 		req.Done(&kvrpcpb.BatchRollbackResponse{Error: &kvrpcpb.KeyError{Retryable: errQueueFull.Error()}}, nil)
 	default:
@@ -146,10 +149,10 @@ func (sch *scheduler) run(req *Request) {
 	case sch.unavailable(r):
 		sch.park(r, &r.parked, req, &NotLeaderError{Range: r.rangeID})
 	case req.Command.Puts && !sch.peers.HasRoom(r.desc):
-		req.Done(txn.BeginAgain(errQuorumFull), nil)
+		sch.refuseLocks(req, txn.BeginAgain(errQuorumFull))
 	case req.Command.Kind == txn.Locks && sch.copies.refusesLocks(r):
 		sch.counts.RefusedQueued++
-		req.Done(txn.BeginAgain(errCopying), nil)
+		sch.refuseLocks(req, txn.BeginAgain(errCopying))
 	case req.Command.Latest > sch.clock.HighestFence.Add(maxAhead):
 		sch.awaitFence(req)
 	case req.Command.Kind == txn.Reads && req.Command.Latest > sch.clock.HighestFence:
@@ -199,6 +202,9 @@ func (sch *scheduler) latchInTheWay(r *replica, c *txn.Command) (id latch.ID, he
 			if sch.latches.Held(id) {
 				return id, true
 			}
+		}
+		if c.Kind == txn.Locks && !c.Shares && sch.latches.Held(all.For(sharers)) {
+			return all.For(sharers), true
 		}
 	}
 	return id, false
@@ -257,6 +263,7 @@ func (sch *scheduler) viewOf(r *replica) *txn.Range {
 		Span: r.desc.Span(), Table: r.table, Applier: sch.txns,
 		Fence: sch.clock.HighestFence, Confirmed: l.resolved.Quorum().Confirmed(sch.peers.Probe).Fence,
 		Resolved: sch.resolver.Resolved(&l.resolved), InFlight: l.resolved.InFlight, Horizon: sch.clock.Horizon, Now: sch.clock.Now,
+		Sequenced: sch.parts.Sequenced(), Reshaping: l.adminInFlight,
 		Crowded: sch.quota.Crowded(), Ahead: sch.ahead.by, Leeway: sch.pusher.Age() / leewayShare, Haste: sch.pusher.Haste(),
 	}
 	return &sch.view
@@ -281,7 +288,7 @@ func (sch *scheduler) evaluate(r *replica, req *Request) {
 		l.load.add(req.Command.Keys)
 	}
 	switch {
-	case errors.Is(out.Err, txn.ErrForgotten), errors.Is(out.Err, txn.ErrCommittedApart):
+	case errors.Is(out.Err, txn.ErrForgotten), errors.Is(out.Err, txn.ErrCommittedApart), errors.Is(out.Err, txn.ErrInDoubt):
 		req.Done(nil, out.Err)
 	case out.Err != nil:
 		sch.env.Fatal(out.Err)
@@ -301,6 +308,7 @@ func (sch *scheduler) evaluate(r *replica, req *Request) {
 // reply answers req now, or once the fence or the pace of a hot key allows.
 func (sch *scheduler) reply(req *Request, out *txn.Outcome) {
 	reply := out.Reply
+	sch.parts.Answered(&req.Command, reply)
 	switch {
 	case out.After > sch.clock.HighestFence:
 		sch.ahead.replies = append(sch.ahead.replies, earlyReply{out.After, func() { req.Done(reply, nil) }})
@@ -342,9 +350,16 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 		sch.awaitTick(req)
 		return
 	}
+	if e.Locks() && e.Sequenced() {
+		if refusal := sch.parts.Admit(); refusal != nil {
+			req.Done(refusal, nil)
+			return
+		}
+		req.mark = sch.parts.Mark()
+	}
 	if refusal := sch.admitLocks(r, req, e); refusal != nil {
 		sch.counts.RefusedLocks++
-		req.Done(refusal, nil)
+		sch.refuseLocks(req, refusal)
 		return
 	}
 	grown := e.Append(append(sch.proposed, entryEffects))
@@ -375,6 +390,9 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 	if owner, latches := e.Latch(); latches {
 		for _, w := range e.Writes {
 			sch.latches.Acquire(latch.On(w.Key, owner))
+			if e.Shares() {
+				sch.latches.Acquire(latch.On(w.Key, sharers))
+			}
 		}
 	}
 }
@@ -386,7 +404,7 @@ func (sch *scheduler) finishRequest(req *Request, o outcome) {
 	req.leader.uncommittedBytes -= req.entryBytes
 	sch.queue.Settled(req.ticket)
 	switch moved := sch.clock.HighestFence.Sub(req.fence); {
-	case req.class == admission.Ending && e.Commits():
+	case (req.class == admission.Ending || e.Sequenced() && e.Decides) && e.Commits():
 		sch.pusher.Ended(moved)
 	case req.class == admission.Beginning:
 		sch.ahead.learn(moved)
@@ -397,6 +415,9 @@ func (sch *scheduler) finishRequest(req *Request, o outcome) {
 	if owner, latches := e.Latch(); latches {
 		for _, w := range e.Writes {
 			sch.latches.Release(latch.On(w.Key, owner), sch.enqueue)
+			if e.Shares() {
+				sch.latches.Release(latch.On(w.Key, sharers), sch.enqueue)
+			}
 			if e.Releases() {
 				sch.hotKeys.Freed(w.Key)
 			}
@@ -405,6 +426,8 @@ func (sch *scheduler) finishRequest(req *Request, o outcome) {
 	switch {
 	case o == outcomeUnknown:
 		req.Done(nil, ErrUnknown)
+	case o == outcomeApplied && e.Locks() && e.Sequenced():
+		sch.parts.Locked(req.anchor, req.Command.Part.Name(req.Command.Owner), req.mark, req.Done)
 	case o == outcomeApplied && !out.Again:
 		sch.reply(req, &out)
 	default:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
+	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/rejoin"
@@ -44,6 +45,7 @@ type Stats struct {
 	OldTransactions, Queued     int
 	Locks                       txn.Size
 	HotKey                      admission.HotKey
+	Parts                       parts.Stats
 	PushAge, Delay              time.Duration
 	// Synced is the count of synced writes.
 	Synced uint64
@@ -65,6 +67,7 @@ func (mon *monitor) stats() Stats {
 	s.Delay, s.PushAge, s.Whole = mon.scheduler.delay(), mon.pusher.Age(), mon.peers.Self.WholeSince == mon.peers.Self.Incarnation
 	s.Locks, s.OldTransactions, s.Queued, s.HotKey = mon.quota.Held, mon.pusher.Old(), mon.scheduler.queue.Waiting(), mon.scheduler.hotKeys.Hottest()
 	s.Leaderless, s.Recording = mon.listLeaderless(), mon.rejoin.Recording()
+	s.Parts = mon.scheduler.parts.Stats()
 	waiting, reliedOn := mon.countWaiting(), mon.reliedOn()
 	for _, r := range mon.replicas.catchingUp.members {
 		if r.desc != nil && r.voter() {

@@ -18,7 +18,8 @@ var nextFence = latch.ID{}.For(timestamp.Max)
 
 // wakeForFence follows any rise of the highest fence.
 func (sch *scheduler) wakeForFence() {
-	if sch.clock.HighestFence != sch.wokenAt {
+	if sequenced := sch.parts.Sequenced(); sch.clock.HighestFence != sch.wokenAt || sequenced != sch.sequenced {
+		sch.sequenced = sequenced
 		sch.wokenAt = sch.clock.HighestFence
 		sch.ahead.release(sch.clock.HighestFence)
 		sch.latches.Release(nextFence, sch.enqueue)
@@ -55,6 +56,10 @@ func (sch *scheduler) awaitTick(req *Request) {
 func (sch *scheduler) awaitLock(req *Request, w *txn.Wait, impatient bool) {
 	if impatient {
 		req.Done(nil, ErrBusy)
+		return
+	}
+	if w.Fence {
+		sch.awaitLatch(req, nextFence)
 		return
 	}
 	if w.Push != nil {

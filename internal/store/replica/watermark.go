@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
@@ -20,6 +21,7 @@ type watermarks struct {
 	peers    *peers.Set
 	resolver *resolver.Resolver
 	pusher   *push.Pusher
+	parts    *parts.Tracker
 	observer Observer
 	replicas *registry
 
@@ -36,14 +38,15 @@ func (wm *watermarks) setClusterSize(stores int) {
 // resolve yields a watermark as soon as it can rise by a step, whether it was a quorum or a
 // lock that held it. Failing that, it yields one when the next fence comes.
 func (wm *watermarks) resolve() {
-	fresh := wm.clock.OwnFence > wm.peers.Probe.Fence
+	fence := wm.parts.Limit(wm.clock.OwnFence)
+	fresh := fence > wm.peers.Probe.Fence
 	if fresh && wm.watermarkOwed || wm.resolver.CanRise(wm.peers.Probe, wm.watermarkStep) {
 		wm.watermarkOwed = false
 		wm.observer.Watermark(wm.resolver.Advance(wm.peers.Probe, wm.pusher.Age()))
 	}
 	if fresh {
 		wm.watermarkOwed = true
-		wm.peers.ProbeFence(wm.clock.OwnFence)
+		wm.peers.ProbeFence(fence)
 	}
 }
 
@@ -51,6 +54,7 @@ func (wm *watermarks) resolve() {
 func (wm *watermarks) takeOverLocks(r *replica) {
 	r.leader.firstRound = wm.peers.NextRound()
 	wm.pusher.Inherit(r.table.Holders())
+	wm.parts.Inherit(r.table)
 }
 
 // A notedHorizon was known before a round of probes began.

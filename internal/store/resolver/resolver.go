@@ -5,6 +5,7 @@
 // just below the lowest min_commit_ts of its locks if that is less. Locks that are
 // proposed and not yet applied count too. That is safe because a lock proposed later gets
 // a min_commit_ts above the fence, and no lock commits below its min_commit_ts.
+// A part that awaits its stamp does not count, since the caller probes no fence that a stamp could still lie below.
 //
 // A round costs nothing for a range that is idle. Such ranges are represented
 // by the few distinct quorums that they have; only those with locks, or in some
@@ -154,7 +155,7 @@ func (rs *Resolver) CanRise(own support.Probe, step time.Duration) bool {
 // heldBelow reports whether anything but its quorum's next echo keeps r from ts.
 func (r *Range) heldBelow(ts timestamp.TS) bool {
 	holders := r.Locks.Holders()
-	return r.resolved < ts && (r.Frozen || r.group.stuck || r.InFlight <= ts || len(holders) > 0 && holders[0].MinCommit() <= ts)
+	return r.resolved < ts && (r.Frozen || r.group.stuck || r.InFlight <= ts || len(holders) > 0 && holders[0].Hold() <= ts)
 }
 
 // Advance returns the watermark. pushAge is how old a lock must now be to be pushed.
@@ -223,9 +224,9 @@ func (r *Range) advance() (blocker *txn.Holder) {
 		return nil
 	}
 	limit := min(r.group.confirmed, r.InFlight-1)
-	if holders := r.Locks.Holders(); len(holders) > 0 && holders[0].MinCommit() <= limit {
+	if holders := r.Locks.Holders(); len(holders) > 0 && holders[0].Hold() <= limit {
 		blocker = holders[0]
-		limit = blocker.MinCommit() - 1 // A commit may equal its min_commit_ts.
+		limit = blocker.Hold() - 1 // A commit may equal its min_commit_ts.
 	}
 	r.resolved = max(r.resolved, limit)
 	return blocker

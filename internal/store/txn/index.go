@@ -16,7 +16,7 @@ const maxPageLocks = 256
 // B-tree library because none can cut or join a tree without moving every item, and a
 // range must split within one turn however many locks it holds.
 //
-// No page is empty, unless it is the only one.
+// A page has the first lock of each key, which leads to any that share the key. No page is empty, unless it is the only one.
 type index struct{ pages [][]*lock }
 
 // seek returns the place of the first lock at or above key in the page where key belongs.
@@ -37,11 +37,18 @@ func (x *index) get(key []byte) *lock {
 	return x.pages[page][i]
 }
 
-// insert reports false, and changes nothing, if l's key is already locked.
+// insert reports false, and changes nothing, if l's key is already locked and cannot be shared.
 func (x *index) insert(l *lock) bool {
 	page, i, found := x.seek(l.Key)
 	if found {
-		return false
+		last := x.pages[page][i]
+		for last.next != nil {
+			last = last.next
+		}
+		if l.shared && last.shared {
+			last.next = l
+		}
+		return last.next == l
 	}
 	if len(x.pages) == 0 {
 		x.pages = [][]*lock{nil}
@@ -59,10 +66,25 @@ func (x *index) insert(l *lock) bool {
 // delete removes a lock that is in the index.
 func (x *index) delete(l *lock) {
 	page, i, _ := x.seek(l.Key)
+	link := &x.pages[page][i]
+	for *link != l {
+		link = &(*link).next
+	}
+	if *link = l.next; x.pages[page][i] != nil {
+		return
+	}
 	x.pages[page] = slices.Delete(x.pages[page], i, i+1)
 	if len(x.pages[page]) == 0 && len(x.pages) > 1 {
 		x.pages = slices.Delete(x.pages, page, page+1)
 	}
+}
+
+// withSharers yields l and the later locks on its key, and reports whether to go on.
+func (l *lock) withSharers(yield func(*lock) bool) bool {
+	for l != nil && yield(l) {
+		l = l.next
+	}
+	return l == nil
 }
 
 // ascend yields the locks in sp, in order of key.
@@ -70,7 +92,7 @@ func (x *index) ascend(sp span.Span) iter.Seq[*lock] {
 	return func(yield func(*lock) bool) {
 		for page, i, _ := x.seek(sp.Start); page < len(x.pages); page, i = page+1, 0 {
 			for _, l := range x.pages[page][i:] {
-				if !sp.EndsAfter(l.Key) || !yield(l) {
+				if !sp.EndsAfter(l.Key) || !l.withSharers(yield) {
 					return
 				}
 			}
@@ -87,7 +109,7 @@ func (x *index) descend(sp span.Span) iter.Seq[*lock] {
 		}
 		for _, page := range slices.Backward(x.pages[:last+1]) {
 			for _, l := range slices.Backward(page) {
-				if bytes.Compare(l.Key, sp.Start) < 0 || sp.EndsAfter(l.Key) && !yield(l) {
+				if bytes.Compare(l.Key, sp.Start) < 0 || sp.EndsAfter(l.Key) && !l.withSharers(yield) {
 					return
 				}
 			}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/store/admission"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// This file connects the host to package parts, which keeps the state of sequenced commits.
+
+const (
+	// sharers is the owner of the latch that all blind parts hold together while their locks are in flight.
+	sharers = timestamp.Max
+	// maxDrainTime is how long a transfer or a merge waits for the range's parts to end.
+	maxDrainTime = 100 * time.Millisecond
+)
+
+// OpenSession begins a session with the oracle, in place of any other.
+func (h *Host) OpenSession(link sequence.Link) { h.parts.Open(link) }
+
+// Sequenced takes the next message of a session.
+func (h *Host) Sequenced(link sequence.Link, m *sequence.Down) { h.parts.Receive(link, m) }
+
+// CloseSession says that nothing more will come of a session.
+func (h *Host) CloseSession(link sequence.Link) { h.parts.Close(link) }
+
+// concludeParts queues the commit or rollback of each part whose outcome has become known.
+func (sch *scheduler) concludeParts() {
+	sch.parts.TakeEndings(func(c txn.Command, done func(any, error)) {
+		sch.enqueue(&Request{Command: c, Done: done, class: admission.Feed, counted: true})
+	})
+}
+
+// refuseLocks answers a prewrite or a part that takes no locks.
+func (sch *scheduler) refuseLocks(req *Request, refusal *kvrpcpb.PrewriteResponse) {
+	sch.parts.Answered(&req.Command, refusal)
+	req.Done(refusal, nil)
+}
+
+// drainParts reports whether r may now lose its leader. That would leave its open
+// parts in doubt, and abort most of them. So new locks wait for a moment while those end.
+func (r *replica) drainParts(now time.Duration) bool {
+	open := func(h *txn.Holder) bool { return h.Anchor() != nil && !h.Anchor().Sealed() }
+	locking := func(p proposal) bool { return p.request != nil && p.request.Command.Part != nil }
+	if !slices.ContainsFunc(r.table.Holders(), open) && !slices.ContainsFunc(r.proposals, locking) {
+		return true
+	}
+	l := r.leader
+	if now > l.noLocksUntil {
+		l.drainingSince = now
+	}
+	l.noLocksUntil = now + maxTick
+	return now-l.drainingSince >= maxDrainTime
+}
