@@ -8,8 +8,10 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -146,6 +148,9 @@ func (p *Params) String(name string) (s string, given bool) {
 	if given && json.Unmarshal(v, &s) != nil {
 		p.Fail("%q must be a string", name)
 	}
+	if strings.ContainsRune(s, utf8.RuneError) && hasLoneSurrogate(v) {
+		p.Fail("%q has half of a surrogate pair, which is not text", name)
+	}
 	return s, given
 }
 
@@ -155,6 +160,19 @@ func (p *Params) Strings(name string) (list []string) {
 		p.Fail("%q must be an array of strings", name)
 	}
 	return list
+}
+
+// escape matches one escape of a JSON string. Its group is set for half of a surrogate pair, which decoding would turn into another character.
+var escape = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f])|\\.`)
+
+func hasLoneSurrogate(quoted []byte) bool {
+	for {
+		at := escape.FindSubmatchIndex(quoted)
+		if at == nil || at[2] >= 0 {
+			return at != nil
+		}
+		quoted = quoted[at[1]:]
+	}
 }
 
 // Bool returns an input that is true or false, and false if it is left out.
