@@ -20,7 +20,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/span"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
@@ -145,7 +144,7 @@ func (f kvFlags) write(cmd *cobra.Command, writes []kv.Write) error {
 		if *f.json {
 			return printJSON(cmd, map[string]any{"ts": ts})
 		}
-		_, err := fmt.Fprintln(cmd.OutOrStdout(), "committed at", ts)
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), "committed at", ts)
 		return err
 	})
 	if _, gaveUp := errors.AsType[gaveUpError](err); gaveUp {
