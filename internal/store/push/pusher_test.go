@@ -285,7 +285,7 @@ func TestAStoreFullOfSlowTransactionsHasNoneTwoSecondsBehind(t *testing.T) {
 		}
 		for _, call := range r.tick().Calls {
 			answers := slices.Repeat([]txn.Status{{MinCommit: r.fence.Add(-trail)}}, len(call.Pushes))
-			if i, pushed := call.pushOf[committing.ID]; pushed && r.now%time.Second <= inFlight {
+			if i, pushed := call.pushOf[subject{ID: committing.ID}]; pushed && r.now%time.Second <= inFlight {
 				answers[i].MinCommit = committing.MinCommit()
 			}
 			r.Returned(call, answers)

@@ -106,6 +106,7 @@ func (ap *applier) applyEffects(r *replica, e *txn.Effects) bool {
 	case !serving:
 		ap.results.followerBytes += written
 	case holder != nil:
+		ap.resolver.Watch(&r.leader.resolved) // A part's locks have not kept it watched while they were in flight.
 		ap.pusher.Track(holder, ap.clock.Now)
 	}
 	return true
