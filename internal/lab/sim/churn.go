@@ -20,7 +20,7 @@ type churn struct {
 
 // RunWithChurn simulates one seed of that kind.
 func RunWithChurn(seed uint64, logf func(format string, args ...any)) Result {
-	w := newWorld(seed, logf)
+	w := newStorm(seed, logf)
 	return w.play(w.buildChurn, w.directChurn)
 }
 

@@ -8,7 +8,7 @@ import (
 // RunWithSwaps simulates a seed with churn, in which one store is started again and again from any disk that it has ever had.
 // Those are not only older than its last one. A disk that was set aside holds writes that its successor never made.
 func RunWithSwaps(seed uint64, logf func(format string, args ...any)) Result {
-	w := newWorld(seed, logf)
+	w := newStorm(seed, logf)
 	return w.play(w.buildChurn, w.directSwaps)
 }
 
