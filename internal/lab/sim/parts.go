@@ -120,12 +120,16 @@ func (a *actor) prepare(part *kvrpcpb.PrewriteRequest) (reply *kvrpcpb.PrewriteR
 	return reply, doubt
 }
 
-// ask sends a part or a cancel, and reports whether it was refused. It notes a commit.
+// ask sends a part or a cancel, and reports whether it was refused. It notes a commit or a drop, which are final.
 func (t *sequenced) ask(a *actor, part *kvrpcpb.PrewriteRequest) (refused, doubt bool) {
 	reply, doubt := a.prepare(part)
 	if commit := reply.GetOnePcCommitTs(); commit != 0 {
 		t.learn(history.Committed, history.TS(commit))
 		return false, false
+	}
+	if reply != nil && reply.Errors[0].Retryable == sequence.Dropped {
+		t.learn(history.Aborted, 0)
+		return true, false
 	}
 	return reply != nil, doubt || reply == nil
 }

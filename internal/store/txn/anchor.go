@@ -211,7 +211,7 @@ func (r *Range) barAnchor(id ID, keys [][]byte) Outcome {
 	if past.of(keys[0]).barsAnchor() && id.Start > r.Horizon {
 		return past.close(finished())
 	}
-	return past.close(Outcome{Effects: r.bar(id.Start, keys[0])})
+	return past.close(Outcome{Effects: r.forbidAnchor(id.Start, keys[0])})
 }
 
 // awaitOwnPart makes a two-phase command wait if it names a part that has a lock on key. The part ends by itself.

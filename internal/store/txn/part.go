@@ -116,7 +116,7 @@ func Prepare(req *kvrpcpb.PrewriteRequest) Command {
 		switch {
 		case ended:
 		case len(req.Mutations) == 0:
-			out = Outcome{Reply: Dropped(), Effects: rollBack(start, req.PrimaryLock, nil), Idle: req.PrimaryLock}
+			out = Outcome{Reply: Dropped(), Effects: r.forbidAnchor(start, req.PrimaryLock), Idle: req.PrimaryLock}
 		default:
 			sinceRead := r.records(keys, p.readAt)
 			out = sinceRead.close(r.lockPart(p, &sinceRead))
@@ -156,6 +156,16 @@ func (r *Range) earlierOutcome(anchor []byte, id ID, rec record) (out Outcome, e
 // barsAnchor reports whether no part with the record's start can lock its key as an anchor.
 // Another transaction's commit does not show that, since the part may be blind.
 func (rec record) barsAnchor() bool { return rec.rolledBack || rec.commit != 0 || rec.stamp != 0 }
+
+// noDigest is the digest of no lock.
+var noDigest = string(make([]byte, sha256.Size))
+
+// forbidAnchor returns the effects that bar an anchor. Anyone can name another's start, so they leave any lock on the key alone.
+func (r *Range) forbidAnchor(start timestamp.TS, anchor []byte) *Effects {
+	e := r.bar(start, anchor)
+	e.digest = noDigest
+	return e
+}
 
 // lockPart checks a part for conflicts since its transaction has read, and locks all its keys or none.
 func (r *Range) lockPart(p *Part, past *records) Outcome {
@@ -222,7 +232,8 @@ func (r *Range) queue(p *Part, locks []*lock) Outcome {
 	}
 	out := r.contend(p.req, locks)
 	if reply, _ := out.Reply.(*kvrpcpb.PrewriteResponse); reply != nil && (reply.Errors[0].Conflict != nil || locks[0].holder.Sequenced()) {
-		out.Reply = Dropped()
+		// That reply is final, and another copy of the part may be on its way.
+		return Outcome{Reply: Dropped(), Effects: r.forbidAnchor(timestamp.TS(p.req.StartVersion), p.req.PrimaryLock), Lost: out.Lost}
 	}
 	return out
 }
