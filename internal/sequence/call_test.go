@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 func TestDivideCutsAtRangesAndRefusesWhatExceedsALimit(t *testing.T) {
@@ -32,11 +34,12 @@ func TestDivideCutsAtRangesAndRefusesWhatExceedsALimit(t *testing.T) {
 	}
 }
 
-func TestASpareIsTakenOnceAndNotWhenItIsOld(t *testing.T) {
+func TestASpareIsTakenOnceAndNotWhenItIsOldOrShed(t *testing.T) {
 	var s Spares
 	now := time.Now()
 	s.Add(1, now)
 	s.Add(2, now.Add(maxSpareAge))
+	s.Add(timestamp.ShedFrom, now.Add(maxSpareAge))
 	now = now.Add(maxSpareAge + 1)
 	if first, second := s.Take(now), s.Take(now); first != 2 || second != 0 {
 		t.Errorf("took %d and %d", first, second)

@@ -315,6 +315,21 @@ func TestASilentSessionIsGivenUpAndLeavesOnlyItsSentVotesInDoubt(t *testing.T) {
 	}
 }
 
+func TestPartsThatComeDuringAFailoverVoteInTheNextSession(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.stores[0]
+	s.Expire(w.now)
+	if s.Close(); s.Admit(w.now+maxUnsent/2) != nil || !errors.Is(s.Admit(w.now+maxUnsent), ErrNoSession) {
+		t.Fatal("parts must be admitted through a failover, and no longer")
+	}
+	w.vote(0, part(1, 0, 1))
+	w.run(maxUnsent / 2)
+	w.expect(0, part(1, 0, 1), "unanswered")
+	s.Open(w.now)
+	w.run(time.Millisecond)
+	w.expect(0, part(1, 0, 1), "stamped")
+}
+
 func TestAStoreThatWasStalledDoesNotBlameTheOracle(t *testing.T) {
 	w := newWorld(t, 1)
 	w.vote(0, part(1, 0, 1))

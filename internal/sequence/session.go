@@ -26,6 +26,8 @@ var (
 type Session[T any] struct {
 	open   bool
 	window int
+	// Parts are admitted until graceUntil without a session, since the next one is likely to open soon.
+	graceUntil time.Duration
 
 	mark, sentMark uint64
 	unsent         []cast[T]
@@ -66,10 +68,11 @@ func (s *Session[T]) Close() (voted []T) {
 	return voted
 }
 
-// Admit returns nil if a new part may be locked.
-func (s *Session[T]) Admit(time.Duration) error {
+// Admit returns nil if a new part may be locked. In a failover, stores lose and regain their sessions at different moments.
+// If one refused a part meanwhile, the transaction's other parts would stay locked until the oracle gave up on it.
+func (s *Session[T]) Admit(now time.Duration) error {
 	switch {
-	case !s.open:
+	case !s.open && now >= s.graceUntil:
 		return ErrNoSession
 	case s.Pending() >= s.window:
 		return ErrWindowFull
@@ -93,7 +96,7 @@ func (s *Session[T]) Vote(p Part, mark uint64, kept T, now time.Duration) {
 
 // Refuse queues a vote against, if there is room. That only spares the other parts their wait.
 func (s *Session[T]) Refuse(p Part, now time.Duration) {
-	if p.Count > 1 && s.Admit(now) == nil {
+	if p.Count > 1 && s.Pending() < s.window {
 		s.unsent = append(s.unsent, cast[T]{Vote: Vote{Part: p, Against: true}, at: now})
 	}
 }
@@ -157,7 +160,11 @@ func (s *Session[T]) Limit(heard timestamp.TS) timestamp.TS {
 }
 
 // Expire returns the votes that have waited too long to be sent. They never will be, so their parts can roll back.
+// Call it at every tick.
 func (s *Session[T]) Expire(now time.Duration) (expired []T) {
+	if s.open {
+		s.graceUntil = now + maxUnsent
+	}
 	n, limit := 0, maxUnsent+s.patience(now)
 	for ; n < len(s.unsent) && now-s.unsent[n].at > limit; n++ {
 		if c := s.unsent[n]; !c.Against {

@@ -19,10 +19,11 @@ type spare struct {
 	came time.Time
 }
 
-// Add keeps a timestamp that has just come.
+// Add keeps a timestamp that has just come, unless it is shed. That one would be refused even once the overload was over.
 func (s *Spares) Add(ts timestamp.TS, now time.Time) {
-	s.expire(now)
-	s.stack = append(s.stack, spare{ts, now})
+	if s.expire(now); !ts.Shed() {
+		s.stack = append(s.stack, spare{ts, now})
+	}
 }
 
 // Take returns the newest spare, or zero if there is none.
