@@ -1,7 +1,7 @@
 // Package commitmodel checks the sequenced commit protocol by visiting every state of small cases.
 //
-// The product does not have this protocol yet. The model is the specification to build it against,
-// and journal/sequenced-commits.md explains the protocol and what the model leaves out.
+// The model is the specification of packages sequence and store/parts, and internal/lab/mutants undoes each of its rules in them.
+// journal/sequenced-commits.md explains the protocol and what the model leaves out.
 //
 // A [World] bounds one case: a sequenced transaction of up to three parts, the faults that it meets,
 // and what other clients do to its keys. [Check] searches a world with every [Rule] in force.

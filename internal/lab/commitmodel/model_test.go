@@ -9,6 +9,7 @@ import (
 var large = flag.Bool("large", false, "also search the large worlds, which takes minutes")
 
 var smallWorlds = map[string]World{
+	"two sharers":        {Parts: 2, Sharers: 2, Faults: Faults{Breaks: 2, Split: true}},
 	"calm":               {Parts: 2, Fenced: 2, Timestamps: 2},
 	"election":           {Parts: 2, Fenced: 1, Timestamps: 1, Faults: Faults{Elections: 1, Freezes: 1, Collections: 1}},
 	"two elections":      {Parts: 2, Timestamps: 1, Faults: Faults{Elections: 2}},
@@ -25,19 +26,21 @@ var smallWorlds = map[string]World{
 }
 
 var largeWorlds = map[string]World{
-	"collection":         {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 1, Freezes: 1, Collections: 1}},
-	"broken sessions":    {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Breaks: 2, Freezes: 1}, CutOff: true},
-	"election":           {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Elections: 1, Collections: 1}},
-	"two elections":      {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 2}},
-	"failover":           {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Failover: true}},
-	"split":              {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Split: true, Elections: 1, Breaks: 1}},
-	"three parts":        {Parts: 3, Fenced: 1, Timestamps: 1, Faults: Faults{Elections: 1}},
-	"different lists":    {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 1, Breaks: 1, Collections: 1}, Lie: DifferentLists},
-	"forged commit":      {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 1, Breaks: 1, Collections: 1}, Lie: ForgedCommit},
-	"rival":              {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Breaks: 1}, RivalKeys: 2},
-	"blind":              {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Freezes: 1, Collections: 1}, RivalKeys: 2, Blind: true},
-	"blind and election": {Parts: 2, Fenced: 1, Timestamps: 2, Faults: Faults{Elections: 1}, RivalKeys: 1, Blind: true},
-	"blind and failover": {Parts: 2, Fenced: 1, Timestamps: 1, Faults: Faults{Failover: true}, RivalKeys: 1, Blind: true},
+	"three sharers":            {Parts: 2, Sharers: 3},
+	"three sharers of one key": {Parts: 1, Sharers: 3, Faults: Faults{Breaks: 2, Split: true}},
+	"collection":               {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 1, Freezes: 1, Collections: 1}},
+	"broken sessions":          {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Breaks: 2, Freezes: 1}, CutOff: true},
+	"election":                 {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Elections: 1, Collections: 1}},
+	"two elections":            {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 2}},
+	"failover":                 {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Failover: true}},
+	"split":                    {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Split: true, Elections: 1, Breaks: 1}},
+	"three parts":              {Parts: 3, Fenced: 1, Timestamps: 1, Faults: Faults{Elections: 1}},
+	"different lists":          {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 1, Breaks: 1, Collections: 1}, Lie: DifferentLists},
+	"forged commit":            {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 1, Breaks: 1, Collections: 1}, Lie: ForgedCommit},
+	"rival":                    {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Breaks: 1}, RivalKeys: 2},
+	"blind":                    {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Freezes: 1, Collections: 1}, RivalKeys: 2, Blind: true},
+	"blind and election":       {Parts: 2, Fenced: 1, Timestamps: 2, Faults: Faults{Elections: 1}, RivalKeys: 1, Blind: true},
+	"blind and failover":       {Parts: 2, Fenced: 1, Timestamps: 1, Faults: Faults{Failover: true}, RivalKeys: 1, Blind: true},
 }
 
 // needs gives, for each rule, a world that is sound with it and the promise that breaks there without it.
@@ -71,6 +74,11 @@ var needs = map[Rule]struct {
 	BlindNeedsRollback:    {"BlindNeedsRollback", smallWorlds["blind"], Atomic},
 	FindBySignature:       {"FindBySignature", smallWorlds["blind"], Atomic},
 	FloorCoversVersion:    {"FloorCoversVersion", smallWorlds["blind and failover"], NoLostUpdate},
+
+	SharersCommitInOrder:      {"SharersCommitInOrder", smallWorlds["two sharers"], KeyOrder},
+	StampsAscend:              {"StampsAscend", smallWorlds["two sharers"], KeyOrder},
+	VoidableCommitIsAwaited:   {"VoidableCommitIsAwaited", smallWorlds["two sharers"], KeyOrder},
+	QuestionSealsWaitingStamp: {"QuestionSealsWaitingStamp", smallWorlds["two sharers"], LocksEnd},
 }
 
 func TestThePromisesHoldInSmallWorlds(t *testing.T) {
@@ -94,7 +102,7 @@ func checkWorlds(t *testing.T, worlds map[string]World) {
 				t.Fatalf("the promise that %s is broken by:\n%s", got.Broken, strings.Join(got.Trace, "\n"))
 			}
 			// A protocol that never committed would keep every promise.
-			if got.Committed == 0 || got.Aborted == 0 || w.RivalKeys > 0 && got.BothCommitted == 0 {
+			if got.Committed == 0 || got.Aborted == 0 || w.RivalKeys+w.Sharers > 0 && got.BothCommitted == 0 {
 				t.Errorf("some outcome is never reached: %+v", got)
 			}
 			t.Logf("%s: %d states", name, got.States)

@@ -9,6 +9,7 @@ const (
 	WatermarkFinal Promise = "no change lies at or below a watermark or a read that lacks it"
 	RealTime       Promise = "a commit timestamp is above all timestamps from before the send"
 	NoLostUpdate   Promise = "a transaction that has read a key overwrites only the version that it read"
+	KeyOrder       Promise = "a key's commits are applied in the order of their timestamps"
 	LocksEnd       Promise = "every lock ends without its client"
 )
 

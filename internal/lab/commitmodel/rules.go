@@ -28,7 +28,7 @@ const (
 	BrokenSessionSeals   // A part is sealed if its session breaks after its vote.
 	NewTermSeals         // A leader that is elected again has forgotten its stamp.
 	QuestionSeals        // An anchor that answers "locked" can no longer act on a stamp.
-	BusyAnchorDefers     // An anchor with a stamp or an entry in flight says to ask again.
+	BusyAnchorDefers     // An anchor whose stamp is in flight says to ask again.
 	AbsentAnchorIsBarred // An absent anchor replicates a rollback record before it answers.
 	DigestsMustMatch     // A commit counts only if it is signed with the asker's digest.
 	UnsignedIsForeign    // A commit with no signature never counts, even below the horizon.
@@ -42,6 +42,13 @@ const (
 	BlindNeedsRollback // A newer version does not bar a blind part, so it needs a rollback record.
 	FindBySignature    // A question searches all versions for the signature, not only the first after the start.
 	FloorCoversVersion // A vote's floor is at least the newest version of the part's keys.
+
+	// Blind transactions that share keys.
+
+	SharersCommitInOrder      // A commit waits while another lock on its key might commit lower, and later in the log.
+	StampsAscend              // A session delivers its stamps in the order of their timestamps.
+	VoidableCommitIsAwaited   // A commit does not follow a lower one into the log if a split may void that one.
+	QuestionSealsWaitingStamp // A question seals an anchor whose stamp is not yet in flight.
 
 	endOfRules
 )

@@ -10,6 +10,7 @@ import (
 type Result struct {
 	States int
 	// These count the states at rest in which part A has committed, has not, and has committed beside the rival.
+	// With sharers, they count those in which some, none and all have committed.
 	Committed, Aborted, BothCommitted int
 
 	Broken Promise  // Empty if every promise held.
@@ -24,8 +25,11 @@ func Check(w World) Result { return CheckWithout(w, noRule) }
 
 // CheckWithout is like [Check], for a protocol that lacks one rule.
 func CheckWithout(w World, rule Rule) Result {
-	if w.Parts < 1 || w.Parts > maxParts || max(w.Fenced, w.RivalKeys) > w.Parts || timestamp(w.Timestamps) >= never/2 {
+	if w.Parts < 1 || w.Parts > maxParts || w.Sharers > maxSharers || max(w.Fenced, w.RivalKeys) > w.Parts || timestamp(w.Timestamps) >= never/2 {
 		panic(fmt.Sprintf("commitmodel: the world %+v is out of bounds", w))
+	}
+	if w.Sharers > 0 {
+		return checkSharing(w, rule)
 	}
 	x := search{model: model{World: w, without: rule}, seed: maphash.MakeSeed(), seen: map[uint64]struct{}{}}
 	s := x.initial()

@@ -18,6 +18,9 @@ type World struct {
 	// RivalKeys is how many of the anchors, from A on, a two-phase transaction also writes.
 	RivalKeys int
 	Lie       Lie
+	// Sharers, unless zero, selects the model of sharing.go, in which so many blind transactions
+	// write the same key in each range. Of the other fields, only Parts, Breaks and Split then count.
+	Sharers int
 }
 
 // Faults says how often each fault may happen in one run.
