@@ -13,10 +13,11 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 )
 
 const (
-	oneWriter, openLoop, manyWriters = "one-writer", "open-loop", "many-writers"
+	oneWriter, openLoop, blindWrites, manyWriters = "one-writer", "open-loop", "blind-writes", "many-writers"
 
 	factHotCommits = ": commits a second on the hot key"
 	factHotTries   = ": transactions begun a second on the hot key"
@@ -26,7 +27,12 @@ var hotKey = []act{
 	{result.WarmUp, warmUpSeconds, (*stage).connectStock},
 	before,
 	{oneWriter, mainWindow, func(st *stage, ctx context.Context) error { return st.loopOnHotKey(ctx, oneWriter, 1) }},
-	{openLoop, mainWindow, (*stage).offerToHotKey},
+	{openLoop, mainWindow, func(st *stage, ctx context.Context) error {
+		return st.offerToHotKey(ctx, openLoop, Writing{Stock: true})
+	}},
+	{blindWrites, mainWindow, func(st *stage, ctx context.Context) error {
+		return st.offerToHotKey(ctx, blindWrites, Writing{Commit: sequence.Sequenced})
+	}},
 	{manyWriters, mainWindow, func(st *stage, ctx context.Context) error {
 		return st.loopOnHotKey(ctx, manyWriters, st.cfg.HotWriters)
 	}},
@@ -64,14 +70,14 @@ func (st *stage) writeHotKey(m *meddler) <-chan struct{} {
 }
 
 // offerToHotKey begins transactions on a fixed schedule. Each has only the client's own retries.
-func (st *stage) offerToHotKey(ctx context.Context) error {
-	return st.meddleBy(ctx, Writing{Stock: true}, func(m *meddler) {
+func (st *stage) offerToHotKey(ctx context.Context, window string, how Writing) error {
+	return st.meddleBy(ctx, how, func(m *meddler) {
 		begun := 0
 		every(ctx, time.Second/time.Duration(st.cfg.HotRate), func(int) {
 			st.writeHotKey(m)
 			begun++
 		})
-		st.note(openLoop+factHotTries, float64(begun)/float64(st.cfg.Seconds))
+		st.note(window+factHotTries, float64(begun)/float64(st.cfg.Seconds))
 	})
 }
 
