@@ -72,7 +72,7 @@ func (s *server) postAbort(w http.ResponseWriter, r *http.Request) error {
 		return resp.GetRegionError(), err
 	})
 	if err == nil && refusal != nil {
-		return httpapi.Conflict("transaction %s cannot be aborted, most likely because it has committed: %s", txn, refusal)
+		return httpapi.Conflict("transaction %s cannot be aborted, because it has committed or will end by itself: %s", txn, refusal)
 	}
 	return answer(w, struct{}{}, err)
 }

@@ -22,6 +22,8 @@ import (
 type brawl struct {
 	target
 	name string
+	// parts is the weight of parts among its requests, up to 8, beside 16 for all others.
+	parts int
 
 	mu     sync.Mutex
 	stamps []uint64
@@ -51,7 +53,9 @@ func (b *brawl) act(ctx context.Context, r *rand.Rand, starts []uint64) {
 	primary := oneOf(r, "a"+b.name+"1", "a"+b.name+"1", "a"+b.name+"1", key, oneOf(r, "a", "n", "u")+b.name+"2")
 	var cmd tikvrpc.CmdType
 	var request any
-	switch r.IntN(16) {
+	switch r.IntN(16 + b.parts) {
+	case 16, 17, 18, 19, 20, 21, 22, 23:
+		cmd, request = tikvrpc.CmdPrewrite, anyPart(r, start, keys, primary)
 	case 0:
 		cmd, request = tikvrpc.CmdBatchRollback, &kvrpcpb.BatchRollbackRequest{Keys: asBytes(keys), StartVersion: oneOf(r, start, ts)}
 	case 1:
@@ -91,7 +95,12 @@ func (b *brawl) run(ctx context.Context) {
 
 // The timing of real processes cannot be repeated, so the seed fixes only the choices.
 func TestRequestsInAnyOrderStopNoNodeAndLeaveAllInAgreement(t *testing.T) {
-	const brawls, duration = 64, 6 * time.Second
+	t.Run("in two phases", func(t *testing.T) { runBrawls(t, 0, 6*time.Second) })
+	t.Run("with parts", func(t *testing.T) { runBrawls(t, 8, 4*time.Second) })
+}
+
+func runBrawls(t *testing.T, parts int, duration time.Duration) {
+	const brawls = 64
 	tg := startTarget(t)
 	from := tg.now()
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
@@ -100,7 +109,7 @@ func TestRequestsInAnyOrderStopNoNodeAndLeaveAllInAgreement(t *testing.T) {
 	for i := range brawls {
 		all.Go(func() {
 			for round := 0; ctx.Err() == nil; round++ {
-				(&brawl{target: tg, name: fmt.Sprintf("%02d/%d/", i, round)}).run(ctx)
+				(&brawl{target: tg, parts: parts, name: fmt.Sprintf("%02d/%d/", i, round)}).run(ctx)
 			}
 		})
 	}

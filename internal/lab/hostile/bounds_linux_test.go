@@ -133,13 +133,6 @@ func empties(field protowire.Number, n int) raw {
 	return bytes.Repeat(protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), nil), n)
 }
 
-func numbered(prefix string, n int) (keys []string) {
-	for i := range n {
-		keys = append(keys, fmt.Sprintf("%s%07d", prefix, i))
-	}
-	return keys
-}
-
 var largeKeys = numbered("b/", 8)
 
 func writeLargeValues(t target) {

@@ -53,6 +53,8 @@ type Quota struct {
 
 	tables Tables
 	open   openLimit
+	// questions is the sum of [txn.Table.Questions], with those in flight.
+	questions int
 
 	// These are the locks that are proposed and not yet applied.
 	inFlight   txn.Size
@@ -83,7 +85,8 @@ func New(limit txn.Size, tables Tables, silent func(primary string) bool) *Quota
 func (q *Quota) Count(t *txn.Table, sign int) {
 	q.Held.Keys += sign * t.Size().Keys
 	q.Held.Bytes += sign * t.Size().Bytes
-	q.Open += sign * t.Open()
+	q.Open += sign * len(t.Holders())
+	q.questions += sign * t.Questions()
 }
 
 // A census is what the last call of Review found.
@@ -133,7 +136,9 @@ func (q *Quota) SetInFlight(e *txn.Effects, inFlight bool) {
 		return
 	}
 	if !inFlight {
-		size = txn.Size{}.Minus(size)
+		size, q.questions = txn.Size{}.Minus(size), q.questions-e.Questions
+	} else {
+		q.questions += e.Questions
 	}
 	if q.inFlightOf == nil {
 		q.inFlightOf = map[timestamp.TS]txn.Size{}

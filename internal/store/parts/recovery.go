@@ -11,7 +11,7 @@ const (
 	// A part that has had no answer asks again after askAgainAfter.
 	askAgainAfter = 100 * time.Millisecond
 	// One that has been told to ask again does so at the next tick, promptAsks times. After that, some range is down for longer.
-	promptAsks = 25
+	promptAsks = 100
 	// maxRepeatsPerTick bounds the questions that one tick asks again. The parts take turns.
 	maxRepeatsPerTick = 2048
 )

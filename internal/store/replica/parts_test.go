@@ -105,6 +105,27 @@ func TestPartsBeyondTheWindowOfVotesTakeNoLocks(t *testing.T) {
 	t.Fatal("the store took any number of parts")
 }
 
+func TestOnlyWidePartsAreRefusedOnceTheyListTooManyAnchors(t *testing.T) {
+	c := newPartsRig(t)
+	c.left.clockStopped = true
+	c.left.host.Sequenced(c.lines[c.left], &sequence.Down{Window: 1000})
+	var others []string
+	for i := range sequence.MaxParts - 1 {
+		others = append(others, string(rune('A'+i)))
+	}
+	for i := range 500 {
+		a := c.left.submit(c.blind(append([]string{string(rune('0' + i%8))}, others...)...).part(0))
+		if c.run(TickInterval); a.done {
+			if why := c.replyTo(a).Errors[0].Retryable; why != sequence.Unavailable || i < 200 {
+				t.Fatalf("part %d was told %q", i, why)
+			}
+			c.inParts("a", "z").vote(0)
+			return
+		}
+	}
+	t.Fatal("the store took any number of wide parts")
+}
+
 func TestASealedPartLearnsOfAnotherPartsCommit(t *testing.T) {
 	for name, seal := range map[string]func(*partsRig){
 		"its session breaks":   func(c *partsRig) { c.hangUp(c.left) },

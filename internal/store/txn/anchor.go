@@ -29,8 +29,16 @@ func newAnchor(l *lock, anchors []byte) *Anchor {
 	return a
 }
 
-// extraPushes is how many more pushes the part costs in doubt than a two-phase holder does.
-func (a *Anchor) extraPushes() int { return max(a.count-2, 0) }
+// A transaction is wide if it has more than maxNarrowParts. Its recovery costs the square of their number.
+const maxNarrowParts = 4
+
+// wideQuestions returns how many questions each part of a wide transaction may have to ask, and zero for a narrow one.
+func wideQuestions(parts int) int {
+	if parts <= maxNarrowParts {
+		return 0
+	}
+	return parts - 1
+}
 
 // Sequenced reports whether the locks belong to a part.
 func (id ID) Sequenced() bool { return id.Digest != "" }
