@@ -28,6 +28,9 @@
 //     still leads, Observer.Watermark tells the feed that it has every commit up to some timestamp.
 //     A lock that holds that back for long has its transaction pushed, by [pushes.tick].
 //
+// The part of a sequenced commit takes its locks in the same way. In step 5 it goes to package parts, which votes for it.
+// When its stamp comes, [scheduler.concludeParts] queues its commit, and only that answers the client.
+//
 // # How a leader is replaced
 //
 //  1. [elections.watchPeers] suspects a store that has stopped echoing probes, and each
