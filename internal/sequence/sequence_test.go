@@ -88,7 +88,7 @@ func (w *world) deliverDown(i int) {
 		if _, again := s.answers[p]; again || commit != 0 && commit <= s.promised {
 			w.t.Fatalf("%v got %d, after the store had promised %d; answered before: %t", p, commit, s.promised, again)
 		}
-		s.answers[p], s.promised = commit, max(s.promised, commit) // Stamps ascend.
+		s.answers[p], s.promised = commit, max(s.promised+1, commit)-1 // Stamps never fall.
 	})
 	s.hear(m.Fence)
 }
