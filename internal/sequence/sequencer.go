@@ -20,22 +20,21 @@ const (
 
 var errBadVote = errors.New("a store has sent a malformed vote, or more votes than its window")
 
+func micros(n int) time.Duration { return time.Duration(n) * time.Microsecond }
+
 // batchGap returns the least time between two batches of answers. It keeps the oracle to 40,000 messages a second.
 func batchGap(stores int) time.Duration {
-	n := time.Duration(stores)
-	return max(min(n*200*time.Microsecond, 10*time.Millisecond), n*25*time.Microsecond, 200*time.Microsecond)
+	return max(min(micros(200*stores), 10*time.Millisecond), micros(25*stores), 200*time.Microsecond)
 }
 
 // fenceGap returns the least time between two fences. Each costs every store a round of probes, and a message to every capture node.
 func fenceGap(stores int) time.Duration {
-	n := time.Duration(stores)
-	return max(min(n*500*time.Microsecond, 50*time.Millisecond), n*125*time.Microsecond)
+	return max(min(micros(500*stores), 50*time.Millisecond), micros(125*stores))
 }
 
 // VoteGap returns the least time between two of a store's messages. It keeps all stores to 50,000 a second.
 func VoteGap(stores int) time.Duration {
-	n := time.Duration(stores)
-	return max(min(n*50*time.Microsecond, 5*time.Millisecond), n*20*time.Microsecond).Truncate(time.Millisecond)
+	return max(min(micros(50*stores), 5*time.Millisecond), micros(20*stores)).Truncate(time.Millisecond)
 }
 
 // An Office is one epoch of the oracle.
