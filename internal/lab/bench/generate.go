@@ -128,7 +128,7 @@ func (w *writer) finish(ctx context.Context) {
 	defer cancel()
 	err := w.db.Drain(ctx)
 	stats := w.db.Stats()
-	w.record.Messages = stats.Messages
+	w.record.Messages, w.record.Sequenced = stats.Messages, stats.Sequenced
 	w.db.Close()
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -65,17 +65,18 @@ type Client struct {
 	arrivedMu sync.Mutex
 	arrived   []arrival
 
-	mu       sync.Mutex
-	now      time.Time // When the mutex was taken.
-	routes   routeTable
-	links    map[uint64]*link
-	unsent   []*link // Those with queued calls.
-	timers   timerHeap
-	alarm    *time.Timer
-	alarmAt  time.Time
-	open     int // Transactions with work left, be it only tidying.
-	messages uint64
-	fault    error
+	mu        sync.Mutex
+	now       time.Time // When the mutex was taken.
+	routes    routeTable
+	links     map[uint64]*link
+	unsent    []*link // Those with queued calls.
+	timers    timerHeap
+	alarm     *time.Timer
+	alarmAt   time.Time
+	open      int // Transactions with work left, be it only tidying.
+	messages  uint64
+	sequenced uint64
+	fault     error
 
 	held      time.Duration // Of the mutex, since heldSince.
 	heldSince time.Time
@@ -146,11 +147,13 @@ type Stats struct {
 	// SaturatedSeconds are those in which the client's one mutex was nearly always
 	// held. Answers then wait for the client, and its latencies are not the cluster's alone.
 	SaturatedSeconds int
+	// Sequenced counts the transactions that have committed in one call.
+	Sequenced uint64
 }
 
 // Stats returns the counts so far.
 func (c *Client) Stats() (s Stats) {
-	c.locked(func() { s = Stats{c.messages, c.saturated} })
+	c.locked(func() { s = Stats{c.messages, c.saturated, c.sequenced} })
 	return s
 }
 

@@ -64,6 +64,7 @@ func (c *Client) partAnswered(call *call, a answer) {
 	switch {
 	case a.commit != 0 && t.commit == 0:
 		t.commit, t.result.CommitTS, t.result.Unknown = a.commit, a.commit, call.lost
+		c.sequenced++
 		t.report(Committed)
 	case a.commit != 0:
 	case call.lost && !dropped && !t.refused && t.commit == 0 && !t.start.Shed(): // An earlier copy may have been locked.

@@ -88,6 +88,7 @@ type Writer struct {
 	Acks      []Ack
 	Ledger    *Ledger
 	Messages  uint64
+	Sequenced uint64 // Commits that took one call.
 	Problem   string // Why the ledger cannot be trusted.
 	// Unfinished counts the transactions that had no outcome when the writer gave up
 	// on the cluster. Any of them may have committed, but only above CertainUpTo.

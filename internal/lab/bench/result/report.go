@@ -15,6 +15,8 @@ type Report struct {
 	Plan     Plan    `json:"plan"`
 	Traffic  string  `json:"traffic"`
 	Check    Verdict `json:"check"`
+	// Sequenced counts the commits that took one call. All others took two phases.
+	Sequenced uint64 `json:"sequenced_commits"`
 	// AckStride is the n for which latency and lag are of one commit in n.
 	AckStride uint64 `json:"ack_stride"`
 	// ClockMargin is the most that was added to a lag for the doubt between two clocks.
@@ -218,6 +220,7 @@ func (r *run) report(verdict Verdict, windows []Window) (*Report, error) {
 	}
 	for _, w := range r.writers {
 		messages += float64(w.Messages)
+		report.Sequenced += w.Sequenced
 	}
 	report.MessagesPerCommit = messages / max(committed, 1)
 	for _, m := range r.consumers {

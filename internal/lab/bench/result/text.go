@@ -48,6 +48,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "Cluster   %s\n", r.Cluster)
 	}
 	fmt.Fprintf(&b, "Traffic   %s commits/s: %s\n", count(r.Plan.Rate), r.Traffic)
+	if r.Sequenced > 0 {
+		fmt.Fprintf(&b, "Protocol  %s commits were sequenced\n", count(int(r.Sequenced)))
+	}
 	switch v := r.Check; {
 	case v.Unfinished > 0:
 		fmt.Fprintf(&b, "History   INCOMPLETE: %s transactions never ended, and only what came before them is checked. %s\n", count(v.Unfinished), strings.Join(v.Behind, "; "))
