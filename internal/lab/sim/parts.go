@@ -37,6 +37,8 @@ type sequenced struct {
 	*writer
 	slot  int // In the history.
 	parts []*kvrpcpb.PrewriteRequest
+	// before is the oracle's latest timestamp when the parts are sent.
+	before history.TS
 }
 
 func (a *actor) transactInParts(kind string) {
@@ -49,6 +51,7 @@ func (a *actor) transactInParts(kind string) {
 	switch t.Blind = kind == "blind" || kind != "plain" && kind != "read earlier" && a.oneIn(2); {
 	case t.Blind:
 		readAt = sequence.Blind
+		a.sleep(a.upTo(pick(a.world, 1, 1, 100*ms))) // Its start may have been taken beforehand.
 	case kind == "read earlier":
 		a.sleep(a.upTo(50 * ms))
 		readAt, t.start = t.start, a.timestamp()
@@ -59,6 +62,7 @@ func (a *actor) transactInParts(kind string) {
 		a.locked[t.slot] = nil
 	}
 	t.divide(readAt)
+	t.before = history.TS(a.control.last)
 	sent := t.parts
 	switch kind {
 	case "leaves a part out":
@@ -104,7 +108,7 @@ func (t *sequenced) divide(readAt uint64) {
 }
 
 func partOf(start uint64, anchor []byte, anchors [][]byte, mutations ...*kvrpcpb.Mutation) *kvrpcpb.PrewriteRequest {
-	return &kvrpcpb.PrewriteRequest{MaxCommitTs: sequence.Marker, StartVersion: start, PrimaryLock: anchor, Secondaries: anchors, Mutations: mutations}
+	return sequence.Request(timestamp.TS(start), 0, anchors, anchor, mutations)
 }
 
 func cancelOf(part *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteRequest {
@@ -147,6 +151,9 @@ func (t *sequenced) send(a *actor, part *kvrpcpb.PrewriteRequest) {
 
 // learn takes an outcome that one of the parts has been told. All must be told the same.
 func (t *sequenced) learn(outcome history.Outcome, commit history.TS) {
+	if commit != 0 && commit <= t.before {
+		object("a stamp is false: %d was sent after %d had been handed out, and committed at %d", t.start, t.before, commit)
+	}
 	if t.Outcome == history.Unknown {
 		t.Outcome, t.CommitTS, t.Return = outcome, commit, t.now
 		t.history.Txns[t.slot] = t.Txn
