@@ -3,10 +3,12 @@
 package gateway
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -21,8 +23,9 @@ import (
 const (
 	// maxBodyBytes has room for the largest value in base64, in a condition and in a put.
 	maxBodyBytes = 12 << 20
-	// Requests wait while the bodies of those under way come to maxOpenBytes. Each counts as at least minRequestBytes.
-	maxOpenBytes, minRequestBytes = 32 << 20, 16 << 10
+	// Requests wait while the bodies of those under way come to maxOpenBytes. Each counts as at
+	// least minRequestBytes, since it may also read large values.
+	maxOpenBytes, minRequestBytes = 32 << 20, 128 << 10
 	// callTimeout outlasts any failover.
 	callTimeout = 15 * time.Second
 )
@@ -62,16 +65,26 @@ func (g *Gateway) bounded(handle handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
-		size := min(max(r.ContentLength, minRequestBytes), maxBodyBytes)
-		if r.ContentLength < 0 {
-			size = maxBodyBytes
-		}
+		r = r.WithContext(ctx)
+		size := weigh(r)
 		if g.room.Acquire(ctx, size) != nil {
 			return httpapi.Unavailable("this node has too many transactions under way; try again")
 		}
 		defer g.room.Release(size)
-		return handle(w, r.WithContext(ctx))
+		return handle(w, r)
 	}
+}
+
+// weigh returns the most that a request counts for. It reads ahead in a body whose length is not given.
+func weigh(r *http.Request) int64 {
+	if r.ContentLength < 0 {
+		ahead := bufio.NewReaderSize(r.Body, minRequestBytes)
+		r.Body = io.NopCloser(ahead)
+		if _, err := ahead.Peek(minRequestBytes); !errors.Is(err, io.EOF) {
+			return maxBodyBytes
+		}
+	}
+	return min(max(r.ContentLength, minRequestBytes), maxBodyBytes)
 }
 
 func (g *Gateway) connect(ctx context.Context) (_ *kv.DB, err error) {

@@ -1,18 +1,21 @@
 package oracle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A store asks all control nodes for a session at once, and takes the first. The others
 // wait for relayAfter before they offer to relay, so that the oracle wins if the store reaches it.
 const relayAfter = 100 * time.Millisecond
+
+// A request that waits looks again firstLook after the holder has changed, and then ever less often.
+const firstLook = time.Millisecond
 
 var errNotRelayed = errors.New("the oracle has not accepted a relayed session")
 
@@ -24,7 +27,8 @@ func (o *Oracle) Session(stream pb.Sequencer_SessionServer) error {
 	}
 	var holder string
 	var since time.Time
-	for {
+	for pause := firstLook; ; pause = min(2*pause, relayAfter/2) {
+		_, tenure := o.relay.tenure()
 		if cluster := o.cfg.Quorum.ClusterID(); first.ClusterId != cluster {
 			return fmt.Errorf("this node belongs to cluster %d, not %d", cluster, first.ClusterId)
 		}
@@ -41,7 +45,11 @@ func (o *Oracle) Session(stream pb.Sequencer_SessionServer) error {
 			}
 			since = time.Now()
 		}
-		if !sleep.For(stream.Context(), watchInterval) {
+		select {
+		case <-time.After(pause):
+		case <-tenure.Done():
+			pause = firstLook
+		case <-stream.Context().Done():
 			return stream.Context().Err()
 		}
 	}
@@ -51,11 +59,9 @@ func (o *Oracle) Session(stream pb.Sequencer_SessionServer) error {
 func (o *Oracle) relaySession(store pb.Sequencer_SessionServer, holder string) error {
 	ctx, end := context.WithCancel(store.Context())
 	defer end()
-	o.relay.mu.Lock()
-	known, tenure := o.relay.holder, o.relay.ctx
-	o.relay.mu.Unlock()
+	known, tenure := o.relay.tenure()
 	conn, err := o.cfg.Dial(holder)
-	if err != nil || known != holder || tenure == nil {
+	if err != nil || known != holder {
 		return errNotRelayed
 	}
 	defer context.AfterFunc(tenure, end)()
@@ -75,6 +81,13 @@ func (o *Oracle) relaySession(store pb.Sequencer_SessionServer, holder string) e
 		_ = pass(store.Recv, oracle.Send) // The other direction then fails too.
 	}()
 	return pass(oracle.Recv, store.Send)
+}
+
+// tenure returns the holder, and a context that ends when that changes.
+func (r *relay) tenure() (string, context.Context) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.holder, cmp.Or(r.ctx, context.Background())
 }
 
 func pass[M any](receive func() (M, error), send func(M) error) error {
