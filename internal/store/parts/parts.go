@@ -182,7 +182,7 @@ func (t *Tracker) end(p *part) {
 // TakeEndings gives run the commands that end parts, in the order of their stamps. Each must get its result in the end.
 func (t *Tracker) TakeEndings(run func(c txn.Command, done func(reply any, err error))) {
 	for _, p := range t.due {
-		if t.tracks(p) {
+		if t.stillLeads(p) {
 			run(txn.Conclude(p.anchor), func(reply any, err error) { t.ended(p, reply, err) })
 		}
 	}
@@ -201,6 +201,15 @@ func (t *Tracker) ended(p *part, reply any, err error) {
 }
 
 func (t *Tracker) tracks(p *part) bool { return t.open[p.anchor] == p }
+
+// stillLeads reports whether this store has yet to end a part, and otherwise forgets it. A merge may have
+// passed the part to another leader, or an entry from an earlier term of this store's may have ended it.
+func (t *Tracker) stillLeads(p *part) bool {
+	if t.tracks(p) && !p.anchor.Led() {
+		t.forget(p, nil, txn.ErrInDoubt)
+	}
+	return t.tracks(p)
+}
 
 func (t *Tracker) forget(p *part, reply any, err error) {
 	delete(t.open, p.anchor)

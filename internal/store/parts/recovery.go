@@ -45,7 +45,7 @@ func anchorsIn(table *txn.Table) (anchors []*txn.Anchor) {
 func (t *Tracker) Seal(a *txn.Anchor) {
 	a.Seal()
 	p := t.open[a]
-	if h := a.Holder(); h == nil || h.Range() == 0 {
+	if !a.Led() {
 		if p != nil {
 			t.forget(p, nil, txn.ErrInDoubt)
 		}
@@ -82,8 +82,7 @@ func (t *Tracker) recoverAll() {
 func (t *Tracker) recover(p *part) {
 	switch {
 	case p.ending: // If that is on its stamp, no answer counts until the entry is applied or lost.
-	case p.anchor.Holder() == nil: // An entry from an earlier term of this store's has ended it.
-		t.forget(p, nil, txn.ErrInDoubt)
+	case !t.stillLeads(p):
 	case p.anchor.Holder().Decided():
 		t.end(p)
 	case len(p.unsure) == 0:
@@ -100,7 +99,7 @@ func (t *Tracker) recover(p *part) {
 // hear takes another anchor's answer. The part commits if any anchor has, and rolls back once none can.
 func (t *Tracker) hear(p *part, from txn.ID, answer txn.Status) {
 	switch {
-	case !t.tracks(p) || p.ending || p.anchor.Holder() == nil:
+	case p.ending || !t.stillLeads(p):
 	case answer.Commit != 0:
 		p.anchor.Recover(answer.Commit)
 		t.end(p)

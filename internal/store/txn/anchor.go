@@ -71,6 +71,9 @@ func (a *Anchor) setLift(lift timestamp.TS) {
 // Holder returns the holder of the anchor's lock, or nil once the part has ended.
 func (a *Anchor) Holder() *Holder { return a.lock.holder }
 
+// Led reports whether the anchor is still locked, in a range that this store leads.
+func (a *Anchor) Led() bool { return a.lock.holder != nil && a.lock.holder.Range() != 0 }
+
 // Awaiting reports whether the part waits for the oracle's answer, and has not been sealed.
 func (a *Anchor) Awaiting() bool { return a.lift == awaiting }
 
