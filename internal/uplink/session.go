@@ -32,15 +32,11 @@ type Session struct {
 func (l *Link) OpenSession(ctx context.Context, mayRelay bool, giveUp <-chan struct{}) (first *Session) {
 	opened := make(chan *Session, len(l.controls))
 	var wg sync.WaitGroup
-	defer wg.Wait()
+	var tries []*Session
 	for _, c := range l.controls {
 		ctx, end := context.WithCancel(ctx)
 		s := &Session{link: l, control: c, end: end, wake: make(chan struct{}, 1)}
-		defer func() {
-			if s != first {
-				end()
-			}
-		}()
+		tries = append(tries, s)
 		wg.Go(func() {
 			for s.open(ctx, mayRelay) != nil {
 				if !sleep.For(ctx, retryPause) {
@@ -55,6 +51,12 @@ func (l *Link) OpenSession(ctx context.Context, mayRelay bool, giveUp <-chan str
 	case <-giveUp:
 	case <-ctx.Done():
 	}
+	for _, s := range tries {
+		if s != first {
+			s.end()
+		}
+	}
+	wg.Wait()
 	return first
 }
 
@@ -92,9 +94,13 @@ func (s *Session) Done() <-chan struct{} { return s.stream.Context().Done() }
 // Run writes what is sent, and passes on what arrives, until the session ends.
 func (s *Session) Run(receive func(*sequence.Down)) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
-	defer s.end()
 	wg.Go(s.write)
+	s.read(receive)
+	s.end()
+	wg.Wait()
+}
+
+func (s *Session) read(receive func(*sequence.Down)) {
 	for {
 		sent, err := s.stream.Recv()
 		if err != nil || s.control.refused.Load() {

@@ -73,10 +73,10 @@ func (c *Client) partAnswered(call *call, a answer) {
 		c.after(RetryPause(call.busy), func() { c.dispatch(call) })
 		return
 	case !call.lost || dropped || t.commit == 0:
-		t.refused = true
+		t.refused, t.refusal = true, a.refusals
 	}
 	if t.commit != 0 && (t.refused || a.commit != 0 && a.commit != t.commit) && c.fault == nil {
-		c.fault = fmt.Errorf("the parts of transaction %s disagree: one committed at %s, and one answered %d %v", t.start, t.commit, a.commit, a.refusals)
+		c.fault = fmt.Errorf("the parts of transaction %s disagree: one committed at %s, and others answered %d and %v", t.start, t.commit, a.commit, t.refusal)
 	}
 	c.partEnded(t)
 }
@@ -105,7 +105,7 @@ func (c *Client) partRefusedAsBusy(call *call, pause time.Duration) {
 		c.after(pause, func() { c.dispatch(call) })
 		return
 	}
-	if t.refused = true; t.overdue(c.now.Add(pause)) {
+	if t.refused, t.refusal = true, t.result.Reason; t.overdue(c.now.Add(pause)) {
 		pause = t.Deadline.Sub(c.now)
 	}
 	c.after(pause, func() { c.partEnded(t) })
