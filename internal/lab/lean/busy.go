@@ -42,6 +42,11 @@ func (c *Client) backOff(call *call, refusal *errorpb.ServerIsBusy) {
 // giveUp ends a prewrite whose transaction's deadline has come.
 func (c *Client) giveUp(call *call) {
 	t := call.txn
+	if t.anchors != nil { // An earlier copy may have committed, and otherwise the other parts must hear of its end.
+		call.cancel()
+		c.dispatch(call)
+		return
+	}
 	if call.lost { // An earlier copy may have taken the locks.
 		t.locked = append(t.locked, call.share)
 	}
