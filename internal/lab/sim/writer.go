@@ -102,7 +102,9 @@ func (t *writer) choose(primary []byte) {
 		if !t.oneIn(4) {
 			// Some values are empty, and some long enough to be paced.
 			m.Op, m.Value = kvrpcpb.Op_Put, bytes.Repeat(fmt.Append(nil, t.start), pick(t.world, 0, 1, 1, 1, 5))
-			write.Value = history.ValueOf(m.Value)
+			if write.Value = history.ValueOf(m.Value); primary == nil && t.oneIn(10) {
+				m.Op = kvrpcpb.Op_Insert
+			}
 		}
 		if t.oneIn(8) {
 			t.count("lock-only keys", 1)
@@ -172,7 +174,7 @@ func (t *writer) prewrite() bool {
 			if t.Kind != "old client" || t.oneIn(4) {
 				req.MinCommitTs = t.start + 1
 			}
-			return txn.Prewrite(req)
+			return t.auditedPrewrite(req)
 		})
 		if reply == nil || len(reply.Errors) > 0 && !t.clear(reply.Errors[0].Locked, t.start, nil) {
 			return false

@@ -30,7 +30,7 @@ func (r *rig) add(n int, class Class) {
 func (r *rig) tick() { r.Tick(r.now+tickInterval, 0) }
 
 // turn calls run for each request that is let through, and counts them by class.
-func (r *rig) turn(run func(Class)) (ran [classes]int) {
+func (r *rig) turn(run func(Class)) (ran [Classes]int) {
 	for class, ok := r.Next(); ok; class, ok = r.Next() {
 		ran[class]++
 		run(class)
@@ -41,12 +41,12 @@ func (r *rig) turn(run func(Class)) (ran [classes]int) {
 
 func TestEarlierClassesGoFirst(t *testing.T) {
 	r := newRig()
-	for class := range classes {
-		r.add(2, classes-1-class)
+	for class := range Classes {
+		r.add(2, Classes-1-class)
 	}
 	var order []Class
 	r.turn(func(class Class) { order = append(order, class) })
-	if len(order) != 2*int(classes) || !slices.IsSorted(order) {
+	if len(order) != 2*int(Classes) || !slices.IsSorted(order) {
 		t.Fatalf("they ran in the order %v", order)
 	}
 }
@@ -71,7 +71,7 @@ func TestALargeCommitLeavesBeginningsAShareOfEachTurn(t *testing.T) {
 }
 
 func TestAFloodOfEndingsStarvesNoClassForGood(t *testing.T) {
-	for class := Ending + 1; class < classes; class++ {
+	for class := Ending + 1; class < Classes; class++ {
 		r, ran := newRig(), 0
 		r.add(1, class)
 		for range starveTicks + 1 {
@@ -94,7 +94,7 @@ func TestAFullWindowStopsOnlyBeginningsAndNotForEver(t *testing.T) {
 		t.Fatalf("an empty window let in %v", ran)
 	}
 	r.add(1, Ending)
-	if ran := r.turn(propose); ran != [classes]int{Ending: 1} {
+	if ran := r.turn(propose); ran != [Classes]int{Ending: 1} {
 		t.Fatalf("a full window let in %v", ran)
 	}
 	for _, ticket := range tickets[:3] {
@@ -168,7 +168,7 @@ func TestNeedlessRollbacksYieldToBeginningsAndDoNotPileUp(t *testing.T) {
 	r.limits.MaxWait = tickInterval
 	r.add(100, Needless)
 	r.add(100, Beginning)
-	if ran := r.turn(func(class Class) { r.Proposed(class, 0) }); ran != [classes]int{Beginning: 10} {
+	if ran := r.turn(func(class Class) { r.Proposed(class, 0) }); ran != [Classes]int{Beginning: 10} {
 		t.Fatalf("a turn ran %v", ran)
 	}
 	r.tick()

@@ -261,9 +261,6 @@ func (e *Pebble) endReprieve() error {
 	return nil
 }
 
-// Damaged implements Engine.
-func (e *Pebble) Damaged() bool { return e.marked }
-
 // largeBlockBytes is the size from which Pebble would take seconds to report a bad block.
 const largeBlockBytes = 64 << 10
 

@@ -92,8 +92,6 @@ type Stage interface {
 type Engine interface {
 	Reader
 	View() View
-	// Damaged reports whether the engine was opened with a damaged table.
-	Damaged() bool
 
 	Set(key, value []byte)
 	Delete(key []byte)
@@ -125,19 +123,6 @@ func Get(r Reader, key []byte) ([]byte, error) {
 		value = append([]byte{}, it.Value()...)
 	}
 	return value, it.Close()
-}
-
-// Clear deletes the committed keys within b. It looks first, because each range
-// deletion slows every iterator until it is flushed. A damaged engine does not look, since that could end it.
-func Clear(e Engine, b Bounds) {
-	if e.Damaged() {
-		e.DeleteRange(b)
-		return
-	}
-	it := e.Iter(b)
-	if occupied := it.First(); it.Close() != nil || occupied {
-		e.DeleteRange(b)
-	}
 }
 
 // Prefixed returns the bounds of one kind of key.

@@ -126,7 +126,7 @@ func TestADamagedEngineClearsKeysThatItCannotRead(t *testing.T) {
 	}
 	e, err = OpenPebble(cfg)
 	check(t, err)
-	Clear(struct{ Engine }{e}, b) // The host wraps its engine.
+	e.DeleteRange(b)
 	e.Sync()()
 	if rows := countRows(t, e); rows != 1 {
 		t.Errorf("%d sound rows are left", rows)

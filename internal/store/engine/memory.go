@@ -147,6 +147,3 @@ func (it *memoryIter) seek(walk func(Pair, btree.ItemIteratorG[Pair]), from, exc
 	})
 	return found
 }
-
-// Damaged implements Engine.
-func (*Memory) Damaged() bool { return false }

@@ -160,7 +160,7 @@ func TestEveryReadEqualsAFullScanOfAList(t *testing.T) {
 			same(t, what+"Get", got, all.rows(span.Key(key), ts))
 			cursor := NewCursor(e, [][]byte{{0}, key, {0xff, 0xff}}, ts, 0)
 			same(t, what+"Since", []string{fmt.Sprint(cursor.Since(key))}, []string{fmt.Sprint(all.since(key, ts))})
-			if exists := cursor.Exists(key); exists != found {
+			if exists := cursor.Last(key).Kind == Put; exists != found {
 				t.Fatalf("%sExists says %v", what, exists)
 			}
 			check(t, cursor.Close())

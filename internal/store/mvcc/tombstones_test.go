@@ -35,7 +35,7 @@ func TestNoLookupStepsOverTheGarbageOfOtherKeysOrOfALiveOne(t *testing.T) {
 		for _, start := range []timestamp.TS{1, horizon + 1} {
 			cursor := NewCursor(e, keys, start, horizon)
 			cursor.Since(key)
-			cursor.Exists(key)
+			cursor.Last(key)
 			if steps := cursor.Stepped(); steps > maxSteps {
 				t.Errorf("a cursor at %d took %d steps for %s", start, steps, key)
 			}
@@ -64,7 +64,7 @@ func TestNoLookupStepsOverTheGarbageOfItsOwnDeletedKey(t *testing.T) {
 	}
 	e.Commit()
 	cursor := NewCursor(e, [][]byte{key}, horizon+1, horizon)
-	if cursor.Exists(key) || cursor.Stepped() > maxSteps {
+	if cursor.Last(key).Kind == Put || cursor.Stepped() > maxSteps {
 		t.Errorf("it took %d steps", cursor.Stepped())
 	}
 	check(t, cursor.Close())
@@ -88,7 +88,7 @@ func TestSweepAfterSweepLeavesALookupFewSteps(t *testing.T) {
 				e.Commit()
 			}
 			cursor := NewCursor(e, [][]byte{key}, horizon+1, horizon)
-			if cursor.Exists(key) || cursor.Stepped() > 3*maxBuried {
+			if cursor.Last(key).Kind == Put || cursor.Stepped() > 3*maxBuried {
 				t.Fatalf("with %d versions for each sweep, a lookup at %d took %d steps", each, horizon, cursor.Stepped())
 			}
 			check(t, cursor.Close())
@@ -108,7 +108,7 @@ func TestCollectedVersionsCountAsSteps(t *testing.T) {
 	}
 	e.Commit()
 	cursor := NewCursor(e, [][]byte{key}, horizon+1, horizon)
-	if cursor.Exists(key) || cursor.Stepped() < pile {
+	if cursor.Last(key).Kind == Put || cursor.Stepped() < pile {
 		t.Errorf("a key whose versions have all been collected took %d steps", cursor.Stepped())
 	}
 	check(t, cursor.Close())

@@ -22,6 +22,8 @@ type Env interface {
 	Sync(wait func())
 	// Read calls read elsewhere.
 	Read(read func())
+	// LookUp calls read elsewhere, and then finish as an input of the host.
+	LookUp(read, finish func())
 	// Push gives the call's pushes to Host.Push on its store, and at last calls Host.Pushed.
 	Push(*push.Call)
 	// Locate asks control for the ranges of some keys, and at last calls Host.Located.
@@ -75,6 +77,8 @@ type Limits struct {
 	UncommittedBytes uint64
 	WaitingRequests  int
 	Admission        admission.Limits
+	// Readers is how many reads of the disk may be under way for small prewrites. See lookups.go.
+	Readers int
 	// PromptRanges is how many ranges may be busy and still get a heartbeat at every tick.
 	PromptRanges int
 	// SweepVersions bounds the garbage deleted in one turn.
@@ -87,7 +91,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		LogBytes: 192 << 20, CopyBytes: 128 << 20, JournalBytes: 16 << 20, UnsavedLocks: 512, Transaction: txn.DefaultLimit(), AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
-		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024, PromptRanges: 16,
+		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024, PromptRanges: 16, Readers: 64,
 		Admission: admission.DefaultLimits(),
 		Recent:    recent.Limits{Segments: 256, SegmentBytes: 256 << 10, Age: 10 * time.Second},
 	}

@@ -15,6 +15,7 @@
 //
 //  1. [scheduler.run] finds the request's range, and waits for any latch on its keys.
 //     [scheduler.evaluate] turns the command into effects, and [scheduler.proposeEffects] proposes those.
+//     A command that needs old versions is first parked by [scheduler.awaitLookup], since the loop never reads the engine.
 //     Raft gets all of a range's writes of one turn together.
 //  2. [driver.handleReady] adds the entry to the journal and queues it for the followers.
 //     The turn ends with [storage.sync], and with a frame for each peer.

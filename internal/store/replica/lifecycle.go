@@ -111,7 +111,7 @@ func (lc *lifecycle) unload(r *replica) {
 // destroy removes r and its data, and bars the range's replicas below an id.
 func (lc *lifecycle) destroy(r *replica, goneBelow uint64) {
 	lc.unload(r)
-	lc.storage.write(tombstone(r.rangeID, goneBelow))
+	lc.storage.write(lc.storage.tombstone(r.rangeID, goneBelow))
 	if r.desc != nil {
 		lc.storage.write(vacancy(r.desc.Span()))
 		lc.storage.clear(r.desc.Span())

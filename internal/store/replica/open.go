@@ -46,7 +46,7 @@ func assemble(cfg Config) *Host {
 	h.watermarks.pusher, h.watermarks.parts = h.pusher, h.parts
 	h.quota = lockquota.New(cfg.Limits.Transaction, h.replicas, h.pusher.Silent)
 
-	h.storage = &storage{base: b, peers: h.peers, quota: h.quota, replicas: h.replicas, disk: disk, unsaved: newSet()}
+	h.storage = &storage{base: b, peers: h.peers, quota: h.quota, replicas: h.replicas, disk: disk, recorded: map[uint64]briefRecord{}, unsaved: newSet()}
 	h.proposer = &proposer{base: b, replicas: h.replicas}
 	h.roles = &roles{
 		base: b, peers: h.peers, resolver: h.resolver, observer: cfg.Observer, results: results, replicas: h.replicas,

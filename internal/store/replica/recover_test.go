@@ -455,7 +455,7 @@ func TestAPartOfASplitThatHasMovedOnLeavesNoKeysWheneverThePowerIsCut(t *testing
 	c.put("z")
 	c.run(2 * saveInterval)
 	n := c.nodes[3]
-	n.host.storage.write(tombstone(2, math.MaxUint64))
+	n.host.storage.write(n.host.storage.tombstone(2, math.MaxUint64))
 	n.host.applier.applySplit(n.replica("a"), &pb.Split{Keys: [][]byte{[]byte("m")}, RangeIds: []uint64{2}})
 	n.expectNoVacantKey(t, "z")
 }

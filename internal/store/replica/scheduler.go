@@ -37,6 +37,7 @@ type scheduler struct {
 
 	queue      *admission.Queue[*Request]
 	latches    latch.Table[*Request]
+	readers    [admission.Classes]readers
 	waiting    set          // Has requests parked.
 	confirming set          // Has requests parked until its leader is confirmed.
 	wokenAt    timestamp.TS // The highest fence when those who wait for a higher one were last woken.
@@ -111,7 +112,7 @@ func (sch *scheduler) delay() time.Duration {
 // slowness is the part of Delay that is spent waiting. Only that may shorten the leeway of slow clients.
 // They make a crowd while they cannot commit, so a crowd that shortened it would sustain itself.
 func (sch *scheduler) slowness() time.Duration {
-	return sch.queue.Wait(admission.Beginning) + sch.peers.EchoDelay()
+	return sch.queue.Wait(admission.Beginning) + sch.readers[admission.Beginning].wait(sch.clock.Now) + sch.peers.EchoDelay()
 }
 
 // tick renews the budgets of admission, and ends the waits for latches that are overdue.
@@ -120,6 +121,7 @@ func (sch *scheduler) tick(elapsed time.Duration) {
 	sch.queue.Elapse(elapsed)
 	sch.crowding = sch.quota.Tick(now)
 	sch.queue.Tick(now, sch.storage.syncTime())
+	sch.refuseLateLookups()
 	sch.latches.Expire(now, sch.enqueue)
 	sch.hotKeys.Tick(now)
 	sch.idleKeys.Tick(now)
@@ -134,6 +136,7 @@ func (sch *scheduler) runRequests() {
 		sch.queue.Spend(requestWork(len(req.Command.Keys)))
 		sch.run(req)
 	}
+	sch.startLookups()
 }
 
 // run evaluates req, unless it must be refused or has to wait.
@@ -280,7 +283,9 @@ func (sch *scheduler) evaluate(r *replica, req *Request) {
 		}
 		view.Came = req.came
 	}
+	view.Past = req.pastIn(r)
 	out := req.Command.Eval(view)
+	req.keepPast(r, view.Past)
 	sch.queue.Spend(readWork(view))
 	sch.counts.CommitsExpired += uint64(view.Expired)
 	if !req.counted {
@@ -292,6 +297,8 @@ func (sch *scheduler) evaluate(r *replica, req *Request) {
 		req.Done(nil, out.Err)
 	case out.Err != nil:
 		sch.env.Fatal(out.Err)
+	case out.Lookup != nil:
+		sch.awaitLookup(req, out.Lookup)
 	case out.Wait != nil:
 		sch.awaitLock(req, out.Wait, view.Impatient)
 	case out.Effects != nil:

@@ -33,7 +33,7 @@ type Counts struct {
 	Splits, Merges, MergesAborted          uint64
 	SnapshotsInstalled, Destroyed          uint64
 	Pushes, PushesAnswered, CommitsExpired uint64
-	PushCalls, ReadsAhead                  uint64
+	PushCalls, ReadsAhead, Lookups         uint64
 	RefusedQueued, RefusedLocks            uint64
 	ReplicatedBytes, GarbageBytes          uint64
 }

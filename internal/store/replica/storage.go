@@ -35,6 +35,8 @@ type storage struct {
 	replicas *registry
 
 	disk *logstore.Journal
+	// recorded mirrors the engine's records of ranges, those of removed replicas too, so that the loop need not read them.
+	recorded map[uint64]briefRecord
 
 	unsaved      set // Needs something that is only in the journal.
 	unsavedLocks int // Of all tables. Each upkeep corrects it for the replicas that have gone.
@@ -122,8 +124,21 @@ func (r *replica) image() *pb.RangeImage {
 	}
 }
 
-func (r *replica) record() engine.Pair {
-	return pairOf(replicaKey(r.rangeID), &pb.ReplicaRecord{
+// A briefRecord is a [pb.ReplicaRecord] without its image.
+type briefRecord struct{ replica, goneBelow, term, vote uint64 }
+
+func (st *storage) remember(rangeID uint64, record *pb.ReplicaRecord) {
+	st.recorded[rangeID] = briefRecord{record.Replica, record.GoneBelow, record.Term, record.Vote}
+}
+
+// newRecord returns a pair that the caller must write.
+func (st *storage) newRecord(rangeID uint64, record *pb.ReplicaRecord) engine.Pair {
+	st.remember(rangeID, record)
+	return pairOf(replicaKey(rangeID), record)
+}
+
+func (st *storage) record(r *replica) engine.Pair {
+	return st.newRecord(r.rangeID, &pb.ReplicaRecord{
 		Replica: r.id, Term: r.term, Vote: r.vote, Image: r.image(), LogFrom: r.logFrom, CaughtUpIn: r.rejoin.CaughtUpIn,
 	})
 }
@@ -156,7 +171,7 @@ func (st *storage) save(r *replica) {
 		st.saveLocks(r)
 		st.markCaughtUp(r)
 	}
-	st.write(r.record())
+	st.write(st.record(r))
 }
 
 // markCaughtUp reports whether r's record now has to say that r has caught up in this process.
@@ -239,11 +254,10 @@ func (st *storage) load(key []byte, m proto.Message) error {
 	return proto.Unmarshal(b, m)
 }
 
-// recordOf returns what the engine has on a range, which may be nothing.
+// recordOf returns what the engine has on a range, but for its image. That may be nothing.
 func (st *storage) recordOf(rangeID uint64) *pb.ReplicaRecord {
-	record := &pb.ReplicaRecord{}
-	st.must(st.load(replicaKey(rangeID), record))
-	return record
+	r := st.recorded[rangeID]
+	return &pb.ReplicaRecord{Replica: r.replica, GoneBelow: r.goneBelow, Term: r.term, Vote: r.vote}
 }
 
 // replay puts entries from the journal back in their log. Raft applies them again.
@@ -260,8 +274,8 @@ func (st *storage) replay(record, rangeID, commit uint64, entries []*raftpb.Entr
 	return nil
 }
 
-func tombstone(rangeID, goneBelow uint64) engine.Pair {
-	return pairOf(replicaKey(rangeID), &pb.ReplicaRecord{GoneBelow: goneBelow})
+func (st *storage) tombstone(rangeID, goneBelow uint64) engine.Pair {
+	return st.newRecord(rangeID, &pb.ReplicaRecord{GoneBelow: goneBelow})
 }
 
 // finishSync ends the sync that is under way, and visits the messages that it has made safe to send.

@@ -21,7 +21,7 @@ func vacancy(sp span.Span) engine.Pair {
 // clear deletes keys that no replica holds any longer, and then their vacancy.
 func (st *storage) clear(sp span.Span) {
 	for _, b := range boundsOf(sp) {
-		engine.Clear(st.disk, b)
+		st.disk.DeleteRange(b)
 	}
 	st.disk.Delete(vacancy(sp).Key)
 	st.disk.Commit() // A store that has nothing else to write would keep them.

@@ -124,7 +124,14 @@ func (s *store) evaluate(c txn.Command) (txn.Outcome, engine.View) {
 	defer s.mu.Unlock()
 	out := txn.Outcome{Again: true, Err: s.fail}
 	for out.Again && out.Err == nil {
-		out = c.Eval(&s.Range)
+		r := s.Range
+		for out = c.Eval(&r); out.Lookup != nil; out = c.Eval(&r) {
+			defer r.Past.Close()
+			if err := out.Lookup.Run(s.Applier.Engine, r.Horizon); err != nil {
+				return txn.Outcome{Err: err}, nil
+			}
+			out.Lookup.Finish()
+		}
 		if out.Effects != nil {
 			s.Applier.Apply(s.Table, out.Effects, 0, func(change.Change) {})
 			s.Applier.Engine.Commit()

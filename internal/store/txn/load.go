@@ -45,7 +45,7 @@ func (a *Applier) load(t *Table, e *Effects) {
 	for i, w := range e.Writes {
 		// The transaction's start is not in a backup. No client of this cluster can have begun that early.
 		v := mvcc.Version{Key: w.Key, TS: e.loadedAt[i], Kind: w.kind, Start: e.loadedAt[i] - 1, Value: w.value}
-		t.Bytes += uint64(a.writer.Write(a.Engine, v))
-		t.LastWrite, t.LastLoaded, t.Swept = max(t.LastWrite, v.TS), max(t.LastLoaded, v.TS), min(t.Swept, v.TS-1)
+		a.write(t, v)
+		t.LastLoaded = max(t.LastLoaded, v.TS)
 	}
 }

@@ -35,10 +35,24 @@ func (l *leader) check(err error) {
 	}
 }
 
+// eval evaluates c, after any lookups that it asks for.
+func (l *leader) eval(c Command) Outcome {
+	out := c.Eval(&l.Range)
+	for ; out.Lookup != nil; out = c.Eval(&l.Range) {
+		l.check(out.Lookup.Run(l.Applier.Engine, l.Horizon))
+		out.Lookup.Finish()
+	}
+	if l.Past != nil {
+		l.Past.Close()
+		l.Past = nil
+	}
+	return out
+}
+
 // run returns the last outcome, with its reply filled in, and the changes made.
 func (l *leader) run(c Command) (out Outcome, changes []change.Change) {
 	for out.Again = true; out.Again; {
-		if out = c.Eval(&l.Range); out.Effects != nil {
+		if out = l.eval(c); out.Effects != nil {
 			var e Effects
 			l.check(e.Decode(out.Effects.Append(nil)))
 			l.Applier.Apply(l.Table, &e, l.Now, func(c change.Change) { changes = append(changes, c) })
