@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -49,5 +50,27 @@ func TestValuesKeptApartSurviveTheRemovalOfTheirNeighboursAndTheSpaceComesBack(t
 				t.Fatalf("round %d: %s has another value: %v", round, key, err)
 			}
 		}
+	}
+}
+
+func TestFlushesOfMiddlingValuesDoNotAddFilesForEver(t *testing.T) {
+	const many, flushes = 5, 15
+	e, err := OpenPebble(PebbleConfig{Dir: "data", FS: vfs.NewMem(), Log: slog.Default(), Fatal: func(err error) { panic(err) }, Sizes: Sizes{ManyValueFiles: many}})
+	check(t, err)
+	defer e.Close()
+	flush := func(row, size int) (files uint64) {
+		e.Set(rowKey(row), make([]byte, size))
+		e.Commit()
+		check(t, e.DB().Flush())
+		for files = e.db.Metrics().BlobFiles.LiveCount; e.valueFiles.Load() != files; {
+			time.Sleep(time.Millisecond)
+		}
+		return files
+	}
+	for row := range flushes {
+		flush(row, minSeparateValueBytes)
+	}
+	if files := flush(flushes, largeValueBytes); files != many+1 {
+		t.Errorf("there are %d files of values", files)
 	}
 }
