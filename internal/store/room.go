@@ -8,35 +8,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
-	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
-
-const (
-	// minCompactedBytes is the least garbage that is worth a compaction of its own.
-	minCompactedBytes = 1 << 20
-	// One part in garbageShare of the tables may be garbage, or in shortGarbageShare once room is short.
-	garbageShare, shortGarbageShare = 3, 30
-)
-
-// giveBackSpace compacts if that is due, since Pebble reclaims deleted keys in its own time, which without
-// writes is never. It takes and returns the counts as of the last compaction, or nil before the first.
-func (s *store) giveBackSpace(compacted *replica.Counts) *replica.Counts {
-	now, then := s.stats.Load().Counts, cmp.Or(compacted, &replica.Counts{})
-	garbage := now.GarbageBytes - then.GarbageBytes
-	var due bool
-	switch s.disk.Room() {
-	case engine.Ample:
-		due = garbage > max(minCompactedBytes, s.disk.TableBytes()/garbageShare)
-	case engine.Short:
-		due = garbage > max(minCompactedBytes, s.disk.TableBytes()/shortGarbageShare)
-	case engine.Full: // It takes no values until it has room. Nobody has counted what was deleted before this start.
-		due = garbage > minCompactedBytes || now.Destroyed != then.Destroyed || compacted == nil
-	}
-	if due && s.disk.Compact(s.ctx) {
-		return &now
-	}
-	return compacted
-}
 
 // awaitRoom keeps a store stopped that has filled its disk twice. It would take what its leaders send and end
 // again, each time with less room for its next start. And control replaces only a store that stays down.

@@ -56,8 +56,7 @@ func TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted(t *testing.T) {
 	}
 	disk.Compact(t.Context())
 
-	s := &store{disk: disk, ctx: t.Context()}
-	var compacted *replica.Counts
+	space := reclaimer{disk: disk}
 	for i, c := range []struct {
 		name   string
 		counts replica.Counts
@@ -72,8 +71,10 @@ func TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted(t *testing.T) {
 			disk.Delete(key(i*deleted + row))
 		}
 		disk.Sync()()
-		s.stats.Store(&replica.Stats{Counts: c.counts})
-		if compacted = s.giveBackSpace(compacted); disk.TableBytes() > before-deleted*rowBytes/2 {
+		space.takeWaste = func(uint64) []engine.Bounds {
+			return []engine.Bounds{{Lower: key(i * deleted), Upper: key((i + 1) * deleted)}}
+		}
+		if space.giveBackSpace(t.Context(), c.counts); disk.TableBytes() > before-deleted*rowBytes/2 {
 			t.Errorf("%s still takes its space", c.name)
 		}
 	}

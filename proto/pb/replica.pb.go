@@ -467,7 +467,11 @@ type RangeImage struct {
 	// The last split of each term that has had one since the last merge, oldest first.
 	Splits []*EntryID `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
 	// A split has made bytes a guess.
-	Unmeasured    bool `protobuf:"varint,9,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	Unmeasured bool `protobuf:"varint,9,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	// How far its garbage has been collected. See mvcc.Debt. Zeros, as an older build leaves them, ask for a whole sweep.
+	Swept         uint64 `protobuf:"varint,10,opt,name=swept,proto3" json:"swept,omitempty"`
+	Kept          uint64 `protobuf:"varint,11,opt,name=kept,proto3" json:"kept,omitempty"`
+	Unswept       uint64 `protobuf:"varint,12,opt,name=unswept,proto3" json:"unswept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +567,27 @@ func (x *RangeImage) GetUnmeasured() bool {
 		return x.Unmeasured
 	}
 	return false
+}
+
+func (x *RangeImage) GetSwept() uint64 {
+	if x != nil {
+		return x.Swept
+	}
+	return 0
+}
+
+func (x *RangeImage) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+func (x *RangeImage) GetUnswept() uint64 {
+	if x != nil {
+		return x.Unswept
+	}
+	return 0
 }
 
 // An EntryID names one entry of a range's log, in every log that has it.
@@ -1204,7 +1229,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"min_commit\x18\x01 \x01(\x04R\tminCommit\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\x04R\x06commitJ\x04\b\x01\x10\x02\"\xae\x02\n" +
+	"\x06commit\x18\x03 \x01(\x04R\x06commitJ\x04\b\x01\x10\x02\"\xf2\x02\n" +
 	"\n" +
 	"RangeImage\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05range\x12\x14\n" +
@@ -1218,7 +1243,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x06splits\x18\b \x03(\v2\x15.rangefeed.v1.EntryIDR\x06splits\x12\x1e\n" +
 	"\n" +
 	"unmeasured\x18\t \x01(\bR\n" +
-	"unmeasured\"3\n" +
+	"unmeasured\x12\x14\n" +
+	"\x05swept\x18\n" +
+	" \x01(\x04R\x05swept\x12\x12\n" +
+	"\x04kept\x18\v \x01(\x04R\x04kept\x12\x18\n" +
+	"\aunswept\x18\f \x01(\x04R\aunswept\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"R\n" +

@@ -14,6 +14,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -23,6 +25,9 @@ const (
 	// minStoreMemory is the least --memory that a store takes.
 	minStoreMemory = 128 << 20
 	trimInterval   = 250 * time.Millisecond
+	// A version takes at least versionBytes besides its key and value.
+	versionBytes = 17
+	maxSweepTime = 2 * time.Minute
 	// While collecting, the horizon is raised every few seconds, to so far behind the checkpoint.
 	agedRetention, collectInterval = 20 * time.Second, 2 * time.Second
 
@@ -152,7 +157,7 @@ func (st *stage) replayAged(ctx context.Context) error {
 
 // readAgedSnapshot reads a snapshot of the old rows for as long as the window lasts. It checks each row, and if it gets to the end, that none is missing.
 func (st *stage) readAgedSnapshot(ctx context.Context) error {
-	at, want, began := st.oldRows[len(st.oldRows)-1].ts, sumOf(st.oldRows), time.Now()
+	at, want, began := st.from, sumOf(st.oldRows), time.Now()
 	var got rowSum
 	size := 0
 	reached, err := st.readWhile(ctx, "snapshot", client.Options{From: &at, Until: &at, Snapshot: true}, func(c client.Change) error {
@@ -168,6 +173,34 @@ func (st *stage) readAgedSnapshot(ctx context.Context) error {
 	st.note(factSnapshot+" MB/s for each store", float64(size)/1e6/time.Since(began).Seconds()/float64(st.cfg.Local.Stores))
 	st.note(factSnapshot+" percent read", 100*float64(got.count)/float64(want.count))
 	return err
+}
+
+// sweepOldRows raises the horizon past the old rows, and waits until the stores have looked for garbage among them.
+// Real stores did that long ago, as the rows came.
+func (st *stage) sweepOldRows(ctx context.Context, target Target) error {
+	s, err := Join(ctx, target, result.Plan{})
+	if err != nil {
+		return err
+	}
+	defer s.Finish()
+	web := rpc.HTTPClient(s.certs)
+	defer web.CloseIdleConnections()
+	all := float64(replicas * st.cfg.Old.Count() * (oldValueBytes + len(st.cfg.Old.Key(0, 0)) + versionBytes))
+	for swept, began := 0.0, time.Now(); swept < all && time.Since(began) < maxSweepTime && sleep.For(ctx, time.Second); {
+		if _, err := s.admin.ForceGC(ctx, timestamp.TS(s.probed.Load()).Add(-collectInterval)); err != nil {
+			return err
+		}
+		swept = 0
+		for _, n := range st.cluster.Stores {
+			families, _ := scrape(ctx, web, rpc.BaseURL(n.Addr(), s.certs)+"/metrics") // It is asked again.
+			for _, f := range families {
+				if f.GetName() == "rangefeed_store_swept_bytes_total" {
+					swept += f.Metric[0].GetCounter().GetValue()
+				}
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 func (st *stage) collect(ctx context.Context) (err error) {

@@ -135,6 +135,11 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 		if st.oldRows, err = writeOldRows(ctx, target, cfg, progress); err != nil {
 			return nil, fmt.Errorf("write the old rows: %w", err)
 		}
+		if sc.aged && cfg.HeldBytes >= minStoreMemory { // Fewer cost nothing to sweep.
+			if err := st.sweepOldRows(ctx, target); err != nil {
+				return nil, fmt.Errorf("raise the horizon past the old rows: %w", err)
+			}
+		}
 		where += fmt.Sprintf(", with %.1f GB of old rows on each store", float64(cfg.HeldBytes)/1e9)
 	}
 	if st.Session, err = Join(ctx, target, plan); err != nil {

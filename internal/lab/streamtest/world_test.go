@@ -227,7 +227,7 @@ func (w *world) collect(horizon timestamp.TS) {
 	w.horizon = max(w.horizon, horizon)
 	for _, s := range w.stores {
 		s.horizon = w.horizon
-		sweep, err := mvcc.FindGarbage(s.engine, span.Span{}, s.horizon, 1<<30)
+		sweep, err := mvcc.FindGarbage(s.engine, span.Span{}, 0, s.horizon, 1<<30)
 		if err != nil {
 			panic(err)
 		}

@@ -59,6 +59,8 @@ type Iterator interface {
 	Stepped() int
 	Key() []byte
 	Value() []byte
+	// ValueLen does not fetch a value that is kept apart from its key.
+	ValueLen() int
 	Error() error
 	Close() error
 }

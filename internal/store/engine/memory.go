@@ -110,6 +110,7 @@ func (it *memoryIter) Next() bool    { return it.seek(it.tree.AscendGreaterOrEqu
 func (it *memoryIter) Prev() bool    { return it.SeekLT(it.at.Key) }
 func (it *memoryIter) Key() []byte   { return it.at.Key }
 func (it *memoryIter) Value() []byte { return it.at.Value }
+func (it *memoryIter) ValueLen() int { return len(it.at.Value) }
 func (*memoryIter) Stepped() int     { return 0 }
 func (*memoryIter) Error() error     { return nil }
 func (it *memoryIter) Close() error  { return nil }

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -15,47 +16,81 @@ type Sweep struct {
 	// a read at or above the horizon: a delete comes after all that it hides.
 	Garbage [][]byte
 	Bytes   uint64 // What Garbage takes, with its values.
+	// Weight is about what the changes that were looked at had added to a [Debt].
+	Weight uint64
+	// Kept is zero, or the oldest delete that was left. See maxBuried.
+	Kept timestamp.TS
 	// Resume is the key to go on from, or nil if the span is finished.
 	Resume []byte
 }
 
 // maxBuried is how many versions, collected or not, may lie beneath a delete that is collected.
 // The engine steps over collected ones until it has compacted them, and a lookup of a key that has
-// no version left would cross them all, on the loop. The delete stops it, so it is left for a later sweep.
+// no version left would cross them all. The delete stops it, so it is left for a later sweep.
 const maxBuried = 16
 
 // FindGarbage lists up to about limit changes in sp that no reader at or above
 // horizon can see: all at or below it but each key's last change, and that too
 // if it is a delete. See maxBuried for an exception.
-func FindGarbage(r engine.Reader, sp span.Span, horizon timestamp.TS, limit int) (Sweep, error) {
+//
+// It takes the changes at or below after to have been collected. So it looks only at
+// the keys that have changed since, and reads only the blocks that hold those.
+func FindGarbage(r engine.Reader, sp span.Span, after, horizon timestamp.TS, limit int) (Sweep, error) {
 	var s Sweep
 	var last Version // The key's last change so far, without its value.
-	var lastBytes int
+	var lastBytes, valueBytes int
+	var malformed error
 	beneath := r.Iter(Bounds(engine.VersionPrefix, sp))
+	take := func(v Version, size int) {
+		if last.Kind != 0 {
+			s.discard(last, lastBytes)
+		}
+		last.TS, last.Kind, last.Start, lastBytes = v.TS, v.Kind, v.Start, size
+	}
+	beginKey := func(key []byte) {
+		if last = (Version{Key: append(last.Key[:0], key...)}); after == 0 || len(s.Garbage) >= limit {
+			return
+		}
+		beneath.SetBounds(below(key), above(key, after))
+		for ok := beneath.First(); ok; ok = beneath.Next() {
+			v, err := decodeKey(beneath.Key())
+			malformed = cmp.Or(malformed, err)
+			take(v, beneath.ValueLen())
+		}
+	}
 	finishKey := func() {
-		if last.Kind == Delete && !buriesMany(beneath, last) {
+		switch {
+		case last.Kind != Delete:
+		case buriesMany(beneath, last):
+			s.Kept = Oldest(s.Kept, last.TS)
+		default:
 			s.discard(last, 0)
 		}
 	}
-	err := Versions(r, sp, 0, horizon, func(v Version) bool {
-		if !bytes.Equal(v.Key, last.Key) {
+	measure := func(it engine.Iterator) []byte {
+		valueBytes = it.ValueLen()
+		return nil
+	}
+	err := walk(r, sp, after, horizon, measure, func(v Version, within bool) bool {
+		if !within {
+			return true
+		}
+		if last.Kind == 0 || !bytes.Equal(v.Key, last.Key) {
 			finishKey()
-			last = Version{Key: append(last.Key[:0], v.Key...)}
+			beginKey(v.Key)
 		}
 		if len(s.Garbage) >= limit {
 			s.Resume = last.Key
 			return false
 		}
-		if last.Kind != 0 {
-			s.discard(last, lastBytes)
-		}
-		last.TS, last.Kind, last.Start, lastBytes = v.TS, v.Kind, v.Start, len(v.Value)
+		take(v, valueBytes)
+		s.Weight += weight(v.Kind, len(v.Key)+engine.VersionSuffixBytes+valueBytes)
 		return true
 	})
 	if s.Resume == nil {
 		finishKey()
 	}
-	return s, errors.Join(err, beneath.Close())
+	return s, errors.Join(err, malformed, beneath.Close())
 }
 
 func buriesMany(it engine.Iterator, v Version) bool {
@@ -70,12 +105,12 @@ func buriesMany(it engine.Iterator, v Version) bool {
 // FindOldMarkers is FindGarbage for markers, which all go once they are at or below horizon.
 func FindOldMarkers(r engine.Reader, sp span.Span, horizon timestamp.TS, limit int) (Sweep, error) {
 	var s Sweep
-	err := visitAll(r, engine.MarkerPrefix, sp, func(v Version, _ int) bool {
+	err := visitAll(r, engine.MarkerPrefix, sp, func(v Version, size int) bool {
 		switch {
 		case len(s.Garbage) >= limit:
 			s.Resume = bytes.Clone(v.Key)
 		case max(v.TS, v.Start) <= horizon:
-			s.discard(v, len(v.Value))
+			s.Garbage, s.Bytes = append(s.Garbage, v.appendKey(nil)), s.Bytes+uint64(size)
 		}
 		return s.Resume == nil
 	})
@@ -87,13 +122,12 @@ func (s *Sweep) discard(v Version, valueBytes int) {
 	s.Garbage, s.Bytes = append(s.Garbage, key), s.Bytes+uint64(len(key)+valueBytes)
 }
 
-// visitAll visits the changes or the markers of sp, with the bytes that each takes.
+// visitAll visits the changes or the markers of sp, without their values but with the bytes that each takes.
 func visitAll(r engine.Reader, prefix byte, sp span.Span, visit func(v Version, bytes int) bool) error {
 	it := r.Iter(Bounds(prefix, sp))
 	for ok := it.First(); ok; ok = it.Next() {
 		v, err := decodeKey(it.Key())
-		v.Value = it.Value()
-		if err != nil || !visit(v, len(it.Key())+len(v.Value)) {
+		if err != nil || !visit(v, len(it.Key())+it.ValueLen()) {
 			return errors.Join(err, it.Close())
 		}
 	}

@@ -194,9 +194,14 @@ func TestCollectingAnyPrefixOfTheGarbageChangesNothingAtOrAboveTheHorizon(t *tes
 		what := fmt.Sprintf("seed %d: ", seed)
 		size, err := Size(e, whole)
 		check(t, err)
-		for _, find := range []func(engine.Reader, span.Span, timestamp.TS, int) (Sweep, error){FindGarbage, FindOldMarkers} {
+		earlier := timestamp.TS(r.IntN(2)) * timestamp.TS(r.Uint64N(uint64(horizon))) / second * second // The horizon of a sweep before this one.
+		for _, find := range []func(span.Span) (Sweep, error){
+			func(sp span.Span) (Sweep, error) { return FindGarbage(e, sp, 0, earlier, limit) },
+			func(sp span.Span) (Sweep, error) { return FindGarbage(e, sp, earlier, horizon, limit) },
+			func(sp span.Span) (Sweep, error) { return FindOldMarkers(e, sp, horizon, limit) },
+		} {
 			for rest, more := whole, true; more; {
-				sweep, err := find(e, rest, horizon, limit)
+				sweep, err := find(rest)
 				check(t, err)
 				for _, key := range sweep.Garbage {
 					e.Delete(key)

@@ -21,7 +21,7 @@ func TestNoLookupStepsOverTheGarbageOfOtherKeysOrOfALiveOne(t *testing.T) {
 		}
 	}
 	e.Commit()
-	changes, err := FindGarbage(e, span.Span{}, horizon, 10*pile)
+	changes, err := FindGarbage(e, span.Span{}, 0, horizon, 10*pile)
 	check(t, err)
 	markers, err := FindOldMarkers(e, span.Span{}, horizon, 10*pile)
 	check(t, err)
@@ -57,7 +57,7 @@ func TestNoLookupStepsOverTheGarbageOfItsOwnDeletedKey(t *testing.T) {
 		w.Write(e, Version{Key: key, Kind: Delete, TS: 10 + i, Start: 10 + i})
 	}
 	e.Commit()
-	found, err := FindGarbage(e, span.Span{}, horizon, 10*pile)
+	found, err := FindGarbage(e, span.Span{}, 0, horizon, 10*pile)
 	check(t, err)
 	for _, version := range found.Garbage {
 		e.Delete(version)
@@ -80,7 +80,7 @@ func TestSweepAfterSweepLeavesALookupFewSteps(t *testing.T) {
 			}
 			e.Commit()
 			for range 2 {
-				found, err := FindGarbage(e, span.Span{}, horizon, 1000)
+				found, err := FindGarbage(e, span.Span{}, 0, horizon, 1000)
 				check(t, err)
 				for _, version := range found.Garbage {
 					e.Delete(version)
@@ -96,7 +96,7 @@ func TestSweepAfterSweepLeavesALookupFewSteps(t *testing.T) {
 	}
 }
 
-// The tests above measure with Stepped, and a turn is charged by it.
+// The tests above measure with Stepped.
 func TestCollectedVersionsCountAsSteps(t *testing.T) {
 	const pile, horizon = 1000, 2000
 	e, w, key := openPebble(t), Writer{}, []byte("emptied")

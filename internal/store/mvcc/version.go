@@ -143,6 +143,11 @@ func Versions(r engine.Reader, sp span.Span, after, until timestamp.TS, visit fu
 // Walk is Versions for a caller that counts the work: it also visits the
 // versions outside the window that it has to step over, without their values.
 func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v Version, within bool) bool) error {
+	return walk(r, sp, after, until, engine.Iterator.Value, visit)
+}
+
+// walk calls valueOf for each version within the window, just before it visits it.
+func walk(r engine.Reader, sp span.Span, after, until timestamp.TS, valueOf func(engine.Iterator) []byte, visit func(Version, bool) bool) error {
 	if until <= after || sp.Empty() {
 		return nil
 	}
@@ -157,7 +162,7 @@ func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v
 		case err != nil:
 			return errors.Join(err, it.Close())
 		case after < v.TS && v.TS <= until:
-			skipped, v.Value = 0, it.Value()
+			skipped, v.Value = 0, valueOf(it)
 			ok = visit(v, true) && it.Next()
 		case !visit(v, false):
 			ok = false

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"math"
+	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
@@ -11,10 +11,6 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// sweepsPerRetention is how often a range that is being written is swept in the
-// time that versions are kept. Garbage thus adds about a tenth to them.
-const sweepsPerRetention = 10
-
 // The collector deletes the versions that are hidden below the horizon, one replica after another.
 type collector struct {
 	*base
@@ -22,97 +18,161 @@ type collector struct {
 	storage  *storage
 
 	spared    timestamp.TS // Sweeps stop here, if that is below the horizon.
+	eager     bool         // Large ranges are swept as often as small ones.
 	sweepFrom []byte       // Where the pass over all replicas goes on.
+	// sweptLarge says that the last sweep took long enough to pay for a look at all replicas.
+	sweptLarge bool
 }
 
 // A Sweep collects one replica's garbage, a piece at a time. Each replica does
 // so by itself: no read that a store accepts can tell the difference.
 type Sweep struct {
-	r       *replica
-	table   *txn.Table // A snapshot replaces it, which voids the sweep.
-	version uint64
-	horizon timestamp.TS
-	limit   int
+	r              *replica
+	table          *txn.Table // A snapshot replaces it, which voids the sweep.
+	version        uint64
+	after, horizon timestamp.TS
+	limit          int
 
 	// It goes over the whole span for changes, and then again for markers.
-	whole, rest span.Span
-	markers     bool
-	view        engine.View
-	measure     bool
-	found       mvcc.Sweep
+	whole, rest      span.Span
+	markers          bool
+	view             engine.View
+	measure, collect bool
+	found            mvcc.Sweep
 	// bytes is the size in the first view, and counted is what the table had counted by then.
 	bytes, counted uint64
+	// owed is the weight that it was expected to meet, and met what it has met so far.
+	owed, met uint64
+	kept      timestamp.TS
 }
 
 // nextSweep implements [Host.NextSweep].
 func (gc *collector) nextSweep() (s *Sweep) {
 	horizon := min(gc.clock.Horizon, gc.spared)
+	// Placement acts on sizes, so a split's guess does not wait for a long pass to come round.
+	if gc.sweptLarge {
+		gc.replicas.byKey.Ascend(func(r *replica) bool {
+			if r.table.Unmeasured && r.sweepable() {
+				s = gc.begin(r, horizon, false)
+			}
+			return s == nil
+		})
+		if s != nil {
+			return s
+		}
+	}
+	gc.sweptLarge = false
 	gc.replicas.byKey.AscendGreaterOrEqual(&replica{desc: &pb.Range{Start: gc.sweepFrom}}, func(r *replica) bool {
-		t := r.table
-		due := t.Swept < min(horizon, t.LastWrite) &&
-			(horizon >= t.LastWrite || horizon-t.Swept >= (max(gc.clock.HighestFence, horizon)-horizon)/sweepsPerRetention)
-		// A small range's size may be a split's guess, which would keep it from merging once it is quiet and empty.
-		measure := t.Unmeasured || horizon >= t.LastWrite && t.Bytes < minRemeasuredBytes
-		// Applying entries again could put back what a collected delete was hiding.
-		if (due || t.Unmeasured) && r.applied >= r.replayTo {
-			s = &Sweep{r: r, table: t, version: r.desc.Version, horizon: horizon, limit: gc.limits.SweepVersions, whole: r.desc.Span(), rest: r.desc.Span(), measure: measure}
+		t, bytes := r.table, r.table.Bytes
+		if gc.eager {
+			bytes = 0
+		}
+		if due := t.Due(bytes, t.LastWrite, horizon, gc.clock.HighestFence); (due || t.Unmeasured) && r.sweepable() {
+			s = gc.begin(r, horizon, due)
 		}
 		return s == nil
 	})
 	if gc.sweepFrom = nil; s != nil {
-		gc.sweepFrom, s.view = span.Key(s.rest.Start).End, gc.storage.disk.View()
-		s.counted = s.table.Bytes
-		s.table.Swept = s.horizon // A late commit below the horizon lowers it again.
+		gc.sweepFrom = span.Key(s.rest.Start).End
 	}
 	return s
+}
+
+// sweepable reports false while entries may be applied again, which could put back what a collected delete was hiding.
+func (r *replica) sweepable() bool { return r.applied >= r.replayTo }
+
+func (gc *collector) begin(r *replica, horizon timestamp.TS, collect bool) *Sweep {
+	t := r.table
+	gc.sweptLarge = t.Bytes >= minRemeasuredBytes
+	return &Sweep{
+		r: r, table: t, version: r.desc.Version, after: t.BeginSweep(horizon), horizon: horizon, limit: gc.limits.SweepVersions,
+		whole: r.desc.Span(), rest: r.desc.Span(), view: gc.storage.disk.View(), counted: t.Bytes, owed: t.Owed(t.LastWrite, horizon),
+		// A small range's size may be a split's guess, which would keep it from merging once it is quiet and empty.
+		measure: t.Unmeasured || horizon >= t.LastWrite && t.Bytes < minRemeasuredBytes, collect: collect,
+	}
 }
 
 // Run reads the next piece. It may be called from any goroutine.
 func (s *Sweep) Run() (err error) {
 	defer s.view.Close()
 	if s.measure {
-		if s.bytes, err = mvcc.Size(s.view, s.rest); err != nil {
-			return err
-		}
+		s.bytes, err = mvcc.Size(s.view, s.rest)
 	}
-	find := mvcc.FindGarbage
-	if s.markers {
-		find = mvcc.FindOldMarkers
+	switch {
+	case err != nil || !s.collect:
+	case s.markers:
+		s.found, err = mvcc.FindOldMarkers(s.view, s.rest, s.horizon, s.limit)
+	default:
+		s.found, err = mvcc.FindGarbage(s.view, s.rest, s.after, s.horizon, s.limit)
 	}
-	s.found, err = find(s.view, s.rest, s.horizon, s.limit)
 	return err
 }
 
-// finishSweep implements [Host.FinishSweep].
+// Measured reports whether the last Run has measured the range.
+func (s *Sweep) Measured() bool { return s.measure }
+
+// finishSweep implements [Host.FinishSweep]. A sweep that does not reach its end leaves the debt as it was.
 func (gc *collector) finishSweep(s *Sweep) (more bool) {
-	r := s.r
-	if r.gone || r.table != s.table || r.desc.Version != s.version {
-		for _, heir := range gc.replicas.overlapping(s.whole, math.MaxInt) {
-			heir.table.Swept = 0
-		}
+	r, t := s.r, s.table
+	if r.gone || r.table != t || r.desc.Version != s.version {
 		return false
 	}
 	if s.measure {
-		written := r.table.Bytes - min(r.table.Bytes, s.counted)
-		r.table.Bytes, r.table.Unmeasured, s.measure = s.bytes+written, false, false
+		written := t.Bytes - min(t.Bytes, s.counted)
+		t.Bytes, t.Unmeasured, s.measure = s.bytes+written, false, false
 	}
-	r.table.Bytes -= min(r.table.Bytes, s.found.Bytes)
+	t.Bytes, t.Freed = t.Bytes-min(t.Bytes, s.found.Bytes), t.Freed+s.found.Bytes
 	gc.counts.GarbageBytes += s.found.Bytes
-	if len(s.found.Garbage) > 0 {
-		gc.storage.save(r) // So that no entry whose version is deleted here is applied again.
+	gc.counts.SweptBytes += s.found.Weight
+	if s.met, s.kept = s.met+s.found.Weight, mvcc.Oldest(s.kept, s.found.Kept); s.markers {
+		s.met += s.found.Bytes
+	}
+	switch {
+	case !s.collect:
+	case s.found.Resume != nil:
+		s.rest.Start, more = s.found.Resume, true
+	case !s.markers:
+		s.rest, s.markers, more = s.whole, true, true
+	default:
+		t.EndSweep(max(s.owed, s.met), s.kept) // So what a split has guessed too high does not stay for ever.
+	}
+	if len(s.found.Garbage) > 0 || !more {
+		gc.storage.save(r) // So that no entry whose version is deleted here is applied again, and no sweep is repeated.
 		for _, key := range s.found.Garbage {
 			gc.storage.disk.Delete(key)
 		}
 		gc.storage.disk.Commit()
 	}
-	switch {
-	case s.found.Resume != nil:
-		s.rest.Start = s.found.Resume
-	case !s.markers:
-		s.rest, s.markers = s.whole, true
-	default:
-		return false
+	if more {
+		s.view = gc.storage.disk.View()
 	}
-	s.view = gc.storage.disk.View()
-	return true
+	return more
+}
+
+// maxBridgedBytes is how much other data is compacted along with two spans, rather than compact each by itself. It is about a table.
+const maxBridgedBytes = 32 << 20
+
+// takeWaste implements [Host.TakeWaste].
+func (gc *collector) takeWaste(share uint64) (bounds []engine.Bounds) {
+	var spans []span.Span
+	var between uint64
+	gc.replicas.byKey.Ascend(func(r *replica) bool {
+		t := r.table
+		switch {
+		case t.Freed <= (t.Freed+t.Bytes)/share:
+			between += t.Bytes
+			return true
+		case len(spans) > 0 && between <= maxBridgedBytes:
+			spans[len(spans)-1].End = r.desc.End
+		default:
+			spans = append(spans, r.desc.Span())
+		}
+		t.Freed, between = 0, 0
+		return true
+	})
+	for _, sp := range slices.Concat(spans, gc.storage.cleared) {
+		bounds = append(bounds, boundsOf(sp)...)
+	}
+	gc.storage.cleared = nil
+	return bounds
 }

@@ -169,6 +169,13 @@ func (h *Host) Spare(ts timestamp.TS) { h.collector.spared = ts }
 // all replicas. Call its Run elsewhere, and then FinishSweep.
 func (h *Host) NextSweep() (s *Sweep) { return h.collector.nextSweep() }
 
+// SweepEagerly says whether room on the disk matters more than the reads that sweeps take.
+func (h *Host) SweepEagerly(eager bool) { h.collector.eager = eager }
+
+// TakeWaste returns where the engine should now compact: in the ranges of which over one part in share has
+// been collected and not written over, and in those that have left. The next call does not repeat them.
+func (h *Host) TakeWaste(share uint64) []engine.Bounds { return h.collector.takeWaste(share) }
+
 // FinishSweep deletes what Run found, and reports whether to Run again.
 func (h *Host) FinishSweep(s *Sweep) (more bool) { return h.collector.finishSweep(s) }
 

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
 	"github.com/rangefeed/rangefeed/internal/store/logstore"
@@ -37,6 +38,8 @@ type storage struct {
 	disk *logstore.Journal
 	// recorded mirrors the engine's records of ranges, those of removed replicas too, so that the loop need not read them.
 	recorded map[uint64]briefRecord
+
+	cleared []span.Span // The latest spans that were given up, until the collector has them compacted.
 
 	unsaved      set // Needs something that is only in the journal.
 	unsavedLocks int // Of all tables. Each upkeep corrects it for the replicas that have gone.
@@ -121,6 +124,7 @@ func (r *replica) image() *pb.RangeImage {
 	return &pb.RangeImage{
 		Range: r.desc, Index: r.applied, Term: term,
 		LastWrite: uint64(r.table.LastWrite), Bytes: r.table.Bytes, Unmeasured: r.table.Unmeasured, Merge: r.merge, Frozen: r.frozen, Splits: r.splits,
+		Swept: uint64(r.table.Swept), Kept: uint64(r.table.Kept), Unswept: r.table.Unswept,
 	}
 }
 

@@ -11,7 +11,10 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const vacancyPrefix = string(engine.MetaPrefix) + "v"
+const (
+	vacancyPrefix   = string(engine.MetaPrefix) + "v"
+	maxClearedSpans = 1024
+)
 
 // vacancy notes keys that are about to be cleared. It is written in the group that gives them up, since clearing takes more groups.
 func vacancy(sp span.Span) engine.Pair {
@@ -23,6 +26,7 @@ func (st *storage) clear(sp span.Span) {
 	for _, b := range boundsOf(sp) {
 		st.disk.DeleteRange(b)
 	}
+	st.cleared = append(st.cleared[max(len(st.cleared)-maxClearedSpans, 0):], sp)
 	st.disk.Delete(vacancy(sp).Key)
 	st.disk.Commit() // A store that has nothing else to write would keep them.
 }

@@ -13,7 +13,8 @@ import (
 
 func TestALoadMayBeRepeatedButNotBelowTheHorizon(t *testing.T) {
 	changes := []change.Change{{TS: 10, Key: []byte("a"), Value: []byte("1")}, {TS: 30, Key: []byte("a"), Delete: true}, {TS: 20, Key: []byte("b")}}
-	r := &Range{Table: &Table{Swept: 50}, Applier: &Applier{Engine: engine.NewMemory()}, Horizon: 10}
+	r := &Range{Table: &Table{}, Applier: &Applier{Engine: engine.NewMemory()}, Horizon: 10}
+	r.Table.Swept = 50
 	for range 2 {
 		var replicated Effects
 		if err := replicated.Decode(LoadChanges(changes).Eval(r).Effects.Append(nil)); err != nil {

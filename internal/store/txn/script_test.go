@@ -83,7 +83,7 @@ func (l *leader) restart() { l.Table, l.Applier = l.saved(), &Applier{Engine: l.
 
 func (l *leader) collect(horizon timestamp.TS) {
 	l.Horizon = horizon
-	sweep, err := mvcc.FindGarbage(l.Applier.Engine, span.Span{}, horizon, 1<<20)
+	sweep, err := mvcc.FindGarbage(l.Applier.Engine, span.Span{}, 0, horizon, 1<<20)
 	l.check(err)
 	markers, err := mvcc.FindOldMarkers(l.Applier.Engine, span.Span{}, horizon, 1<<20)
 	l.check(err)

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+)
+
+func TestARestartOrAMoveRepeatsNoSweepAndForgetsNone(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 4)
+	c.lead("k", 1)
+	c.put("k")
+	last := c.put("k")
+	c.run(time.Second)
+	c.nodes[1].collect(last)
+	c.nodes[2].host.RaiseHorizon(last)
+	c.must(c.nodes[2].host.NextSweep().Run()) // It is never finished.
+	c.move("k", 3, 4)
+	c.run(2 * saveInterval)
+	for _, store := range []uint64{1, 2, 4} {
+		n := c.nodes[store]
+		n.restart()
+		c.run(time.Second)
+		n.collect(last)
+		if swept := n.host.counts.SweptBytes > 0; swept != (store == 2) || len(n.versions("k")) != 1 {
+			t.Errorf("store %d has the versions %v, and has swept: %t", store, n.versions("k"), swept)
+		}
+	}
+}
+
+func TestOnlyTheRangesThatHaveShrunkAreCompacted(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.split("m")
+	for range 5 {
+		c.put("a")
+		c.put("z")
+	}
+	c.run(time.Second)
+	n := c.nodes[1]
+	n.collect(c.now())
+	for i := range 10 { // The engine compacts by itself where writes go on.
+		c.put(fmt.Sprint("a", i))
+	}
+	c.run(time.Second)
+	if got, want := n.host.TakeWaste(3), boundsOf(n.replica("z").desc.Span()); !reflect.DeepEqual(got, want) || n.host.TakeWaste(3) != nil {
+		t.Errorf("got %v, want %v once", got, want)
+	}
+}
