@@ -1,0 +1,12 @@
+# A full store's files
+
+Each flush writes its own files of values, and Pebble rewrites them one by one but never merges them. A model of 600 GB, whose files were 256 times too small,
+had 21,127 tables and 99,105 files of values. Opening it took 5 s of CPU, and the check for missing files that each `status` asks for took 0.42 s.
+
+| Option | Result |
+|---|---|
+| Keep only values of 16 KiB and more apart | At the equal of 200 GB, 7,093 files in place of 39,077. Pebble wrote 29% more |
+| Larger tables | Not tried. A compaction of eleven tables must fit the disk's reserve of 1 GiB |
+| **Keep values of 512 bytes apart until there are 4,096 such files, and then those of 16 KiB** | Chosen. A store of up to some tens of GB writes as little as before |
+
+A store whose values are mostly above 16 KiB still gets a file or more for each flush of 16 MiB. A store that already has many files keeps them until their values are deleted.
