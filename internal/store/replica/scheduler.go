@@ -112,7 +112,7 @@ func (sch *scheduler) delay() time.Duration {
 // slowness is the part of Delay that is spent waiting. Only that may shorten the leeway of slow clients.
 // They make a crowd while they cannot commit, so a crowd that shortened it would sustain itself.
 func (sch *scheduler) slowness() time.Duration {
-	return sch.queue.Wait(admission.Beginning) + sch.readers[admission.Beginning].wait(sch.clock.Now) + sch.peers.EchoDelay()
+	return sch.queue.Wait(admission.Beginning) + sch.peers.EchoDelay() + sch.readers[admission.Beginning].wait(sch.clock.Now)
 }
 
 // tick renews the budgets of admission, and ends the waits for latches that are overdue.

@@ -26,7 +26,7 @@ func TestAParkedCommandIsAnsweredAsIfItHadJustCome(t *testing.T) {
 	}
 	describe := func(out Outcome) string {
 		if out.Effects != nil {
-			return fmt.Sprint(out.Reply, out.Effects.Append(nil))
+			return fmt.Sprintf("%v %x", out.Reply, out.Effects.Append(nil))
 		}
 		return fmt.Sprint(out.Reply, out.Err, out.Wait, out.Certain)
 	}
