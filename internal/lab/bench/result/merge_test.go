@@ -105,7 +105,7 @@ func TestACleanRunHasTheFiguresItWasBuiltWith(t *testing.T) {
 		t.Fatal(err)
 	}
 	w := r.Windows[0]
-	if w.Lag != (Spread{28, 33, 33}) || w.Latency != (Spread{2, 2, 2}) || w.Consumers[0].Delivery.Max != 28 || w.CommittedRate != 200 || w.Age < 39 || w.Age > 41 {
+	if w.Lag != (Spread{28, 33, 33}) || w.Latency != (Spread{2, 2, 2}) || w.Covered != (Spread{30, 35, 35}) || w.Consumers[0].Delivery.Max != 28 || w.CommittedRate != 200 || w.Age < 39 || w.Age > 41 {
 		t.Errorf("got %+v", w)
 	}
 	if r.Check.Changes != 8000 || r.Check.Intervals != 40 || r.Check.Keys == 0 || r.Check.Keys == 50 || len(r.Timeline) != 40 {
