@@ -12,6 +12,8 @@ const (
 	// maxCores is more than a store's one loop can keep busy. Given all of a large
 	// machine, its garbage collector would take cores from the other stores there.
 	maxCores = 8
+	// maxHugeBytes is about the heap of a busy store. The kernel may keep that much resident once it has been used.
+	maxHugeBytes = 256 << 20
 )
 
 // TuneRuntime suits the whole process to running one store in so many bytes of memory, until ctx ends.
@@ -21,5 +23,6 @@ func TuneRuntime(ctx context.Context, memory int64) {
 		runtime.GOMAXPROCS(maxCores)
 	}
 	relaxTimers()
+	adviseHugePages(min(memory/4, maxHugeBytes))
 	node.TuneCollector(ctx, memory)
 }

@@ -3,3 +3,5 @@
 package store
 
 func relaxTimers() {}
+
+func adviseHugePages(int64) {}
