@@ -66,12 +66,12 @@ with a star fell seconds behind, probably for that reason. So this table shows o
 
 ## What was left out, and why
 
-- **[The loop reads its peers' sockets](cheap-steps/loop-reads-sockets.patch).** It saves 9% of the CPU, but adds a
+- **The loop reads its peers' sockets.** It saves 9% of the CPU, but adds a
   third to the lag, which we had expected to fall. We did not find why. Decrypting and decoding move onto the loop, and a
   turn no longer takes the frames that arrive while it works. The patch works with TLS, which can repeat a read
   that failed with `EAGAIN`. The handler only lends its connection to the loop, so the node still counts and closes it,
   and large frames are read off the loop. Its limit on the time spent reading was added after the measurements.
-- **[Bursts for Pebble](cheap-steps/bursts.patch).** They save 3 to 7% at the lower rate and nothing at the higher.
+- **Bursts for Pebble.** They save 3 to 7% at the lower rate and nothing at the higher.
   Each read on the loop scans the waiting writes, and we have not measured that on hot keys or in an overload.
 - **Four cores for a store.** This had the best lag. But GOMAXPROCS also sizes Pebble's cache and the clients' turns,
   and backups, scans and snapshots would compete with the loop for fewer threads. None of that was measured.

@@ -90,14 +90,34 @@ func (r reloadingTLS) Clone() credentials.TransportCredentials { return r }
 // HTTPClient returns a client for the URLs that BaseURL begins. It bounds
 // connecting only; a request's context bounds the rest.
 func HTTPClient(dir *certs.Dir) *http.Client {
-	dialer := &net.Dialer{Timeout: connectTimeout, KeepAlive: pingAfter}
-	t := &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute}
+	t := &http.Transport{DialContext: dialSocket, MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute}
 	if dir != nil {
 		t.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			return (&tls.Dialer{NetDialer: dialer, Config: dir.ClientConfig()}).DialContext(ctx, network, addr)
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			socket, err := dialSocket(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			config := dir.ClientConfig()
+			config.ServerName, _, _ = net.SplitHostPort(addr) // It has just been dialled.
+			secure := tls.Client(socket, config)
+			if err := secure.HandshakeContext(ctx); err != nil {
+				_ = socket.Close()
+				return nil, err
+			}
+			return secure, nil
 		}
 	}
 	return &http.Client{Transport: t}
+}
+
+func dialSocket(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: pingAfter}).DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	return NewSocket(conn.(*net.TCPConn)), nil
 }
 
 // BaseURL returns the URL of the node at addr, without a final slash.

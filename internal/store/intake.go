@@ -38,12 +38,7 @@ func (in *intake) add(requests []*replica.Request) {
 }
 
 // ring makes the loop take another turn.
-func (in *intake) ring() {
-	select {
-	case in.bell <- struct{}{}:
-	default:
-	}
-}
+func (in *intake) ring() { ring(in.bell) }
 
 // drain may be called only by the loop.
 func (in *intake) drain(host *replica.Host) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/internal/store/transport"
+	"github.com/rangefeed/rangefeed/internal/store/transport/transporttest"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
@@ -56,11 +56,12 @@ func TestAStoreTakesATimestampBeforeItServesAndShowsItOnItsFirstFrame(t *testing
 	for range cap(stamps) { // With two peers the store gets the first range, and probes them.
 		var first sync.Once
 		var self atomic.Pointer[transport.Addressee]
-		peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_ = transport.ReceiveFrames(w, r, *self.Load(), new(version.State).Handshake(), func(frame []byte) error {
-				first.Do(func() { stamps <- support.ReadHeader(new(wire.NewReader(frame))).HighestFence })
-				return nil
-			})
+		peer := transporttest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			receiver := transport.Receiver{Do: func(deliver func()) { deliver() }, Decode: func(frame []byte) (func(), error) {
+				fence := support.ReadHeader(new(wire.NewReader(frame))).HighestFence
+				return func() { first.Do(func() { stamps <- fence }) }, nil
+			}}
+			_ = receiver.Serve(w, r, *self.Load(), new(version.State).Handshake())
 		}))
 		t.Cleanup(peer.Close)
 		link := control.Link()

@@ -37,12 +37,12 @@ func newPacer() pacer {
 
 func (p *pacer) spend(cost time.Duration) { p.spent += time.Duration(p.thrift) * cost }
 
-func (p *pacer) rest() {
+// endTurn returns how long to rest, which is negative while the store is within its budget, and whether the turn has sent anything.
+func (p *pacer) endTurn(now time.Time) (owed time.Duration, sent bool) {
 	if p.spent == 0 {
-		return
+		return 0, false
 	}
-	now := time.Now()
-	owed := min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, time.Duration(p.thrift)*maxRest)
+	owed = min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, time.Duration(p.thrift)*maxRest)
 	p.paidAt, p.spent = now.Add(owed), 0
-	time.Sleep(owed)
+	return owed, true
 }

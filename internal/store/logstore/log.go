@@ -24,6 +24,8 @@ type Log struct {
 	Base, BaseTerm uint64 // The entry before the first.
 	entries        []*raftpb.Entry
 	Bytes          int
+	// The entries from tailFrom on are of tailTerm. Raft often asks for their terms, and to read an old entry is a cache miss.
+	tailFrom, tailTerm uint64
 
 	// Raft reads these once, at its start.
 	HardState *raftpb.HardState
@@ -48,9 +50,13 @@ func (l *Log) Append(entries []*raftpb.Entry) int {
 	if keep := max(entries[0].GetIndex()-1, l.Base); keep < l.Last() {
 		l.Bytes -= SizeOf(l.After(keep))
 		l.entries = slices.Clone(l.entries[:keep-l.Base]) // Unsent messages share the old array.
+		l.tailFrom = keep + 1
 	}
 	for _, e := range entries {
 		if e.GetIndex() == l.Last()+1 {
+			if e.GetTerm() != l.tailTerm {
+				l.tailFrom, l.tailTerm = e.GetIndex(), e.GetTerm()
+			}
 			l.entries = append(l.entries, e)
 			l.Bytes += len(e.Data) + EntryOverheadBytes
 		}
@@ -96,6 +102,8 @@ func (l *Log) Term(index uint64) (uint64, error) {
 		return l.BaseTerm, nil
 	case index > l.Last():
 		return 0, raft.ErrUnavailable
+	case index >= l.tailFrom:
+		return l.tailTerm, nil
 	}
 	return l.entries[index-l.Base-1].GetTerm(), nil
 }

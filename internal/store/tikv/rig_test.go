@@ -72,6 +72,13 @@ func (s *store) Restoring() bool { return false }
 
 func (s *store) Timelines() timeline.Chain { return timeline.Chain{{Id: 5}, {Id: 6}} }
 
+func (*store) RingSoon(bell chan<- struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
+	}
+}
+
 func (s *store) AwaitTurn() {
 	if s.slow != nil {
 		<-s.slow

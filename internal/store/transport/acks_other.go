@@ -2,9 +2,6 @@
 
 package transport
 
-import (
-	"io"
-	"net"
-)
+import "github.com/rangefeed/rangefeed/internal/rpc"
 
-func withFewerAcks(conn net.Conn) io.Reader { return conn }
+func paceAcks(*rpc.Socket, int) {}

@@ -20,10 +20,17 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/transport/transporttest"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+// receiveFrames serves a store that has no loop.
+func receiveFrames(w http.ResponseWriter, r *http.Request, self Addressee, own version.Handshake, receive func(frame []byte) error) error {
+	rc := Receiver{Decode: func(frame []byte) (func(), error) { return nil, receive(frame) }, Do: func(func()) {}}
+	return rc.Serve(w, r, self, own)
+}
 
 func TestFramesKeepTheirOrderAndComeAgainAfterABrokenConnection(t *testing.T) {
 	type arrival struct {
@@ -31,9 +38,9 @@ func TestFramesKeepTheirOrderAndComeAgainAfterABrokenConnection(t *testing.T) {
 		number     uint64
 	}
 	arrivals := make(chan arrival)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := transporttest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		taken := 0
-		_ = ReceiveFrames(w, r, Addressee{Store: 1}, thisRelease, func(frame []byte) error {
+		_ = receiveFrames(w, r, Addressee{Store: 1}, thisRelease, func(frame []byte) error {
 			if taken++; taken > 5 {
 				return io.EOF
 			}
@@ -70,10 +77,10 @@ func TestFramesKeepTheirOrderAndComeAgainAfterABrokenConnection(t *testing.T) {
 
 func TestAPeerThatIsNoLongerUsedCostsNoGoroutine(t *testing.T) {
 	arrivals := make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := transporttest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var self Addressee // This server stands for every store.
 		_, _ = fmt.Sscanf(r.Header.Get(addresseeHeader), "store %d", &self.Store)
-		_ = ReceiveFrames(w, r, self, thisRelease, func([]byte) error {
+		_ = receiveFrames(w, r, self, thisRelease, func([]byte) error {
 			arrivals <- struct{}{}
 			return nil
 		})
@@ -116,8 +123,8 @@ var thisRelease = new(version.State).Handshake()
 func TestNoFrameOfANewVersionFollowsAnOldHandshake(t *testing.T) {
 	supports := version.Range{Oldest: 1, Newest: 2}
 	got := make(chan string, 1)
-	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_ = ReceiveFrames(w, r, Addressee{Store: 1}, version.Handshake{Active: 2, Supports: supports}, func(frame []byte) error {
+	peer := transporttest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = receiveFrames(w, r, Addressee{Store: 1}, version.Handshake{Active: 2, Supports: supports}, func(frame []byte) error {
 			select {
 			case got <- string(frame) + " after " + r.Header.Get(version.Header):
 			default:
@@ -148,7 +155,7 @@ func TestNoFrameOfANewVersionFollowsAnOldHandshake(t *testing.T) {
 func TestAPeerOfAnotherReleaseIsToldSo(t *testing.T) {
 	req := httptest.NewRequest(http.MethodPost, framesPath, nil)
 	req.Header.Set("Upgrade", "rangefeed-frames/0")
-	if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{}, thisRelease, nil); err == nil || !strings.Contains(err.Error(), "run the same release") {
+	if err := receiveFrames(httptest.NewRecorder(), req, Addressee{}, thisRelease, nil); err == nil || !strings.Contains(err.Error(), "run the same release") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -158,7 +165,7 @@ func TestFramesForAnotherStoreOrClusterAreRefused(t *testing.T) {
 		req := httptest.NewRequest(http.MethodPost, framesPath, nil)
 		req.Header = http.Header{"Upgrade": {protocol}, addresseeHeader: {meant}}
 		req.Header.Set(version.Header, thisRelease.String())
-		if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{Cluster: 7, Store: 1}, thisRelease, nil); err == nil || !strings.Contains(err.Error(), "this is store 1 of cluster 7") {
+		if err := receiveFrames(httptest.NewRecorder(), req, Addressee{Cluster: 7, Store: 1}, thisRelease, nil); err == nil || !strings.Contains(err.Error(), "this is store 1 of cluster 7") {
 			t.Errorf("frames for %q got %v", meant, err)
 		}
 	}
@@ -169,11 +176,15 @@ func FuzzOnlyWholeFramesAreTakenFromAConnection(f *testing.F) {
 	f.Add([]byte("\xff\xff\xff\xffab"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var taken []byte
-		readFrames(bytes.NewReader(b), func(frame []byte) error {
-			taken = append(binary.BigEndian.AppendUint32(taken, uint32(len(frame))), frame...)
-			return nil
-		})
-		if !bytes.HasPrefix(b, taken) {
+		var in inlet
+		for piece := range slices.Chunk(b, 3) {
+			in.unread = append(in.unread, piece...)
+			in.passFrames(func(frame []byte) (func(), error) {
+				taken = append(binary.BigEndian.AppendUint32(taken, uint32(len(frame))), frame...)
+				return func() {}, nil
+			}, func(func()) {})
+		}
+		if !bytes.Equal(b, append(taken, in.unread...)) {
 			t.Fatalf("took %q", taken)
 		}
 	})

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// A loop that has not rested for maxUnrested is short of time.
+	maxUnrested = 50 * time.Millisecond
+	// A loop is busy while it works for one part in busyShare of each busyPeriod.
+	busyShare, busyPeriod = 5, 250 * time.Millisecond
+)
+
+// rest ends a turn, and waits for as long as the pacer says.
+//
+// A loop that has time to rest polls for its peers' frames, which then wake nobody. It goes on
+// taking turns for that, until one sends nothing. A loop that is short of time leaves the reading to other cores.
+func (s *store) rest() {
+	now := time.Now()
+	owed, sent := s.pacer.endTurn(now)
+	if owed > 0 {
+		s.restedAt = now
+		s.receiver.Mute()
+		time.Sleep(owed)
+	} else if !sent || now.Sub(s.restedAt) > maxUnrested {
+		s.receiver.Unmute()
+	}
+	if s.receiver.Muted() {
+		s.intake.ring()
+	}
+}
+
+// An ownThread keeps a busy loop on one thread, which runs nothing else. On a real disk that takes
+// a third off the p99 lag. But each waking then takes two threads, so a quiet loop does without. See journal/store-cpu.md.
+type ownThread struct {
+	locked bool
+	since  time.Time
+	worked time.Duration // Since then.
+}
+
+// endTurn must be called by the loop itself.
+func (t *ownThread) endTurn(began time.Time) {
+	now := time.Now()
+	if t.worked += now.Sub(began); now.Sub(t.since) >= busyPeriod {
+		t.lock(t.worked >= now.Sub(t.since)/busyShare)
+		t.since, t.worked = now, 0
+	}
+}
+
+func (t *ownThread) lock(locked bool) {
+	if locked && !t.locked {
+		runtime.LockOSThread()
+	} else if !locked && t.locked {
+		runtime.UnlockOSThread()
+	}
+	t.locked = locked
+}
