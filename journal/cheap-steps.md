@@ -4,6 +4,7 @@ A commit cost the stores about 725 µs of CPU, mostly in waking threads, and eac
 for the client's previous batch. A prototype with a dozen local changes had reached 500 µs, and a p99 lag of 57 ms in
 place of 85. We tried six of those changes one at a time. **Two were worth taking by themselves, and are in the product:
 overlapping batches of timestamps, and timer slack.** Neither moves the lag of the reference load.
+[A later entry](store-cpu.md) took bursts too, and had the loop read its sockets in another way.
 
 One run of `verify --seed 4235822753`, with both and
 with bursts for Pebble, failed `returns-to-calm`: commits took 827 ms after the faults, and 186 ms before them. A second run,
@@ -79,10 +80,5 @@ with a star fell seconds behind, probably for that reason. So this table shows o
 
 ## What to do next
 
-1. Apply the first two patches, and run `make quick`, the tests of `client/kv` and that seed on quiet cores.
-2. Measure four cores during a backup, a scan and a repair, with the cache sized as it is today.
-3. Run `make test-overload` and the `hot-key` scenario with bursts, and take them if nothing is worse.
-4. Have the loop read its sockets again just before it flushes, and trace the lag that remains. The prototype also wrote
-   frames and synced on the loop, which we did not try.
-5. Measure overlapping batches with hundreds of distant clients, through a failover of the oracle. Each batch is hedged
-   by itself, so such a client then sends up to four times as many requests.
+Measure overlapping batches with hundreds of distant clients, through a failover of the oracle. Each batch is hedged
+by itself, so such a client then sends up to four times as many requests.
