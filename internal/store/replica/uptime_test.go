@@ -94,6 +94,7 @@ func (q *quietStore) insert() (took time.Duration, allocatedBytes uint64) {
 		Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_Insert, Key: []byte(key)}}, PrimaryLock: []byte(key), StartVersion: uint64(start), LockTtl: 3000,
 	})
 	q.host.storage.saveAll()
+	q.pebble.DB() // Or the read would set off a burst of earlier writes, whose allocations would count as its own.
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	began := time.Now()
