@@ -400,6 +400,33 @@ func TestAFloodOfPrewritesThatMustBeginAgainIsToldSoLate(t *testing.T) {
 	}
 }
 
+// A resent part that was told it had been dropped, when it was only refused, would be committed a second time.
+func TestARefusalInAFloodKeepsItsMeaning(t *testing.T) {
+	const prewrites = 5 * promptBurst
+	answers := []*kvrpcpb.PrewriteResponse{txn.BeginAgain(errors.New("there is no room")), txn.Dropped(), txn.Unavailable(), txn.BeginAgain(txn.ErrRestarted)}
+	s := newStore()
+	s.keep = func(req *replica.Request) bool {
+		req.Done(answers[int(req.Command.Keys[0][0])], nil)
+		return true
+	}
+	flood, wanted := times(prewrites, putOf(k, k)), map[uint64]string{}
+	for i, id := range flood.RequestIds {
+		kind := i % len(answers)
+		flood.Requests[i], wanted[id] = wrap(putOf([]byte{byte(kind)}, k)), answers[kind].Errors[0].Retryable
+	}
+	stream := send(t, s.client(t), flood)
+	for answered := 0; answered < prewrites; {
+		replies, err := stream.Recv()
+		check(t, err)
+		for i, r := range replies.Responses {
+			if got, want := r.GetPrewrite(), wanted[replies.RequestIds[i]]; got.RegionError == nil && got.Errors[0].Retryable != want {
+				t.Fatalf("a prewrite got %v in place of %q", got, want)
+			}
+		}
+		answered += len(replies.Responses)
+	}
+}
+
 // The loop copies the locks that a read meets, and the copies wait with the read for a goroutine.
 func TestReadsThatWaitForAGoroutineAreChargedForTheLocksThatTheyHold(t *testing.T) {
 	const locks, reads, lockBytes = 2000, 200, 80
