@@ -24,6 +24,8 @@ const (
 	closeGrace = 10 * time.Second
 	// restartedText is in a store's refusal of a transaction that was open while the whole cluster restarted.
 	restartedText = "has restarted or been restored since the transaction began"
+	// horizonText is in its refusal of one that began too long ago.
+	horizonText = "garbage-collection horizon"
 )
 
 // A Timestamp is the same as client.Timestamp.

@@ -116,6 +116,12 @@ func TestADBDoesTheSameInWhicheverProtocolTheClusterAsksFor(t *testing.T) {
 			}
 			expectValues(t, db, map[string]string{"n": ""}, "c", "u")
 
+			_, err = db.Write(ctx, puts("", "spare")...)
+			succeed(t, err)
+			s.forceHorizon(t)
+			_, err = db.Write(ctx, puts("", "spare")...)
+			succeed(t, err)
+
 			large := strings.Repeat("x", sequence.MaxBytes)
 			_, err = db.Write(ctx, append(puts(large, "large"), puts("", "with it")...)...)
 			succeed(t, err)

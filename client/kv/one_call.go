@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -60,6 +61,8 @@ func (c oneCall) commit(ctx context.Context, start Timestamp) (_ Timestamp, err 
 		switch v := a.sendAll(ctx, parts); {
 		case v.unknown:
 			return 0, &UnknownError{withEnd(ctx, v.err), a.resolve}
+		case tries == 0 && c.read == sequence.Blind && v.err != nil && strings.Contains(v.err.Error(), horizonText):
+			// Its start was taken beforehand, and a forced collection has passed it.
 		case v.commit != 0 || v.err != nil:
 			return v.commit, withEnd(ctx, v.err)
 		case len(v.locks) > 0 && time.Since(began) < maxBackoff:
