@@ -114,6 +114,7 @@ func TestDroppedChangesOfASkippedPeriodShortenNoState(test *testing.T) {
 	t.endPeriod()
 	t.write(1, invoiceOf("150"))
 	amidThePeriod := t.sync(0, "")
+	t.exec(t, `DELETE FROM skipped_state_sums WHERE name = '.audit'`) // As if the sink had been killed before it audited that far.
 	t.lab.forceHorizonTo(t, amidThePeriod)
 	t.exec(t, fmt.Sprintf(`CREATE TABLE newer PARTITION OF skipped_invoices_changes FOR VALUES FROM ('%s') TO (MAXVALUE)`, t.endPeriod().Format(time.RFC3339)))
 	t.write(3, invoiceOf("1"))

@@ -264,7 +264,7 @@ func TestPostgresClosesAnHourAtItsLastTimestampAndNoSooner(t *testing.T) {
 			t.Fatalf("closed (refused/count) %q and holding %s; want %q and %s", got, stores.hold, want, hold)
 		}
 	}
-	step(before(5)-1, before(4), "", put(before(4)+1, "a", `1`))
+	step(before(5)-1, before(5)-1, "", put(before(4)+1, "a", `1`)) // The hold follows what has been audited.
 	step(before(5), before(5), "4h:0/2", put(before(5), "a", `2`))
 	step(before(7)+1, before(7), "4h:0/2 5h:1/2 6h:0/0", put(before(5)+1, "a", `{`), del(before(6), "b"), put(before(7)+1, "a", `3`))
 	stores.horizon = before(7) + 5 // Seven o'clock can no longer be audited.

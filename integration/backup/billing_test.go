@@ -11,7 +11,6 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestThePeriodOfTheLastBackupClosesAfterARestoreFromAnOlderOne(t *testing.T) {
@@ -21,9 +20,6 @@ func TestThePeriodOfTheLastBackupClosesAfterARestoreFromAnOlderOne(t *testing.T)
 
 func TestThePeriodOfTheLastBackupClosesAfterADefaultRestore(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A billing period that began before the restored backup, and is still open, never closes", "will never be closed") {
-		return
-	}
 	closeThePeriodOfTheLastBackup(t, func(client.Timestamp) []string { return nil })
 }
 

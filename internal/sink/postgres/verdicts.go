@@ -32,14 +32,14 @@ func (w *writer) findScrutiny(ctx context.Context) error {
 		names = append(names, r.String())
 	}
 	rows, _ := w.conn.Query(ctx, `
-		SELECT bool_or(c.relchecks > 0 OR c.relkind <> 'r' OR c.relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname <> 'rangefeed')
+		SELECT bool_or(c.relchecks > 0 OR c.relkind <> 'r' OR c.relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('rangefeed', $2))
 		           OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND NOT indisprimary)
 		           OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 		               AND (attgenerated <> '' OR atthasdef OR attnotnull AND attname NOT IN ('key', 'value', 'ts', 'committed_at')))),
-		       bool_or(c.relhasrules OR c.relrowsecurity OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname <> 'rangefeed' AND NOT tgisinternal))
+		       bool_or(c.relhasrules OR c.relrowsecurity OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('rangefeed', $2) AND NOT tgisinternal))
 		FROM unnest($1::text[]::regclass[]) WITH ORDINALITY t (id, n),
 		     LATERAL (SELECT * FROM pg_class WHERE oid = ANY(t.id::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(t.id)))) c
-		GROUP BY n ORDER BY n`, names)
+		GROUP BY n ORDER BY n`, names, witnessTrigger)
 	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Judges, Meddles bool }])
 	if err != nil {
 		return err

@@ -1,0 +1,170 @@
+//go:build integration
+
+package sinks
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/postgres"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// A ledger drives the PostgreSQL destination by hand. It stands in for the cluster, and audits the changes that it has sent.
+type ledger struct {
+	sink.Feed
+	t        testing.TB
+	name     string
+	d        *postgres.Destination
+	w        sink.Writer
+	progress sink.Progress
+	sent     client.Sum
+}
+
+func (*ledger) Ack(context.Context, string, client.Timestamp) error { return nil }
+func (*ledger) ReportSink(context.Context, client.SinkReport) error { return nil }
+
+func (*ledger) Consumer(context.Context, string) (client.Consumer, error) {
+	return client.Consumer{HoldLeft: time.Hour}, nil
+}
+
+func (*ledger) AcceptedLosses(context.Context, client.Timestamp, client.Timestamp, client.Keys) ([]client.Loss, error) {
+	return nil, nil
+}
+
+func (l *ledger) Audit(context.Context, client.Timestamp, client.Timestamp, client.Keys) (client.Sum, error) {
+	return l.sent, nil
+}
+
+func invoice(id int, ts client.Timestamp) client.Change {
+	return client.Change{TS: ts, Key: fmt.Appendf(nil, "invoice/%d", 100_000_000+id), Value: fmt.Appendf(nil, `{"amount":%d}`, (int64(id)+ts.Time().Unix())%9973)}
+}
+
+// loadLedger loads so many rows, and closes the first period.
+func loadLedger(t testing.TB, url, name string, rows int) *ledger {
+	set, err := tables.Parse([]byte(`tables: {` + name + `: {pattern: "invoice/{id}", columns: {id: bigint, amount: "decimal(12,2)"}}}`))
+	must(t, err)
+	l := &ledger{t: t, name: name}
+	l.d, err = postgres.New(postgres.Config{URL: url, Tables: set, Name: name, History: true, Period: time.Hour})
+	must(t, err)
+	needs, start := l.d.Needs(), client.LastBefore(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+	l.w, _, err = l.d.Open(t.Context(), sink.Session{
+		Name: name, Partition: client.Partition{Of: 1}, Schema: needs.Schema,
+		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(uint32, sink.Progress) error { return nil },
+	})
+	must(t, err)
+	t.Cleanup(l.w.Close)
+	l.progress = sink.Progress{Version: sink.ProgressVersion, Schema: needs.Schema, Since: map[string]client.Timestamp{name: start}, Start: start, Checkpoint: start}
+	must(t, l.w.Commit(t.Context(), l.progress), l.w.(sink.Backfiller).Backfill(t.Context(), nil, nil))
+	for id := range rows {
+		row := invoice(id, start)
+		row.Row = true
+		if err := l.w.Write(t.Context(), []client.Change{row}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.amend()
+	must(t, l.close())
+	return l
+}
+
+// amend changes some invoices in the next period, and commits its end. A negative id is a delete.
+func (l *ledger) amend(ids ...int) {
+	l.sent = client.Sum{}
+	for i, id := range ids {
+		c := invoice(max(id, -id), l.progress.Checkpoint+client.Timestamp(1+i))
+		if id < 0 {
+			c.Delete, c.Value = true, nil
+		}
+		l.sent = l.sent.Plus(c.Sum())
+		must(l.t, l.w.Write(l.t.Context(), []client.Change{c}))
+	}
+	l.progress.Checkpoint = client.LastBefore(l.progress.Checkpoint.Time().Truncate(time.Hour).Add(2 * time.Hour))
+	must(l.t, l.w.Commit(l.t.Context(), l.progress))
+}
+
+func (l *ledger) close() error {
+	return l.d.Follow(l.t.Context(), l, sink.Config{Name: l.name, Keys: client.Keys{Partition: client.Partition{Of: 1}}}, l.progress.Checkpoint)
+}
+
+func connect(t testing.TB, url string) *pgx.Conn {
+	conn, err := pgx.Connect(t.Context(), url)
+	must(t, err)
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
+}
+
+func TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite(t *testing.T) {
+	t.Parallel()
+	url := outside.StartPostgres(t).URL
+	const alter, unbalanced = `UPDATE @ SET amount = amount + 1 WHERE id = 100000500;`, "do not add up"
+	const forget = `DELETE FROM @_state_sums WHERE name = '@.written';`
+	for name, c := range map[string]struct{ statements, want string }{
+		"restorer": {`SET rangefeed.writing = on;` + alter, unbalanced},
+		"replica":  {`SET session_replication_role = replica;` + alter, unbalanced},
+		"disabled": {`ALTER TABLE @ DISABLE TRIGGER ALL;` + alter + `ALTER TABLE @ ENABLE TRIGGER rangefeed, ENABLE ALWAYS TRIGGER rangefeed_witness`, unbalanced},
+		"impostor": {`CREATE ROLE @; GRANT SELECT, UPDATE ON @ TO @; SET ROLE @; SET rangefeed.writing = on; SET rangefeed.sink = on;` + alter, unbalanced},
+		"rewrite":  {`ALTER TABLE @ ALTER amount TYPE numeric(12,2) USING amount + (id = 100000500)::int`, unbalanced},
+		"asked":    {`SET rangefeed.writing = on;` + alter + forget + `DELETE FROM @_state_sums WHERE name = '@.seal'`, unbalanced},
+		// With the witness's note gone, only a close that reads the row can notice.
+		"changed": {`SET rangefeed.writing = on; UPDATE @ SET amount = amount + 1 WHERE id = 100000007;` + forget, unbalanced},
+		"unread":  {`SET rangefeed.writing = on;` + alter + forget, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := loadLedger(t, url, name, 1000)
+			l.amend(1, 2, 1, -3, 2000, -2000, -3000)
+			must(t, l.close())
+			l.amend(7, 3)
+			_, err := connect(t, url).Exec(t.Context(), strings.ReplaceAll(c.statements, "@", name))
+			must(t, err)
+			if err := l.close(); !strings.Contains(fmt.Sprint(err), cmp.Or(c.want, "<nil>")) {
+				t.Errorf("the close gave %v, want %q", err, c.want)
+			}
+		})
+	}
+
+	t.Run("AScanAgreesWithTheClosesBeforeIt", func(t *testing.T) {
+		l := loadLedger(t, url, "agrees", 1000)
+		for i := range 5 {
+			l.amend(i, i+1, -(i + 2), 1000+i, i)
+			must(t, l.close())
+		}
+		_, err := connect(t, url).Exec(t.Context(), `DELETE FROM agrees_state_sums WHERE name = 'agrees.seal'`)
+		l.amend()
+		must(t, err, l.close())
+	})
+}
+
+var ledgerRows = flag.Int("rows", 3_000_000, "the size of BenchmarkClose's table")
+
+// BenchmarkClose times the close of a period with 1,000 changes, without the stores' audit.
+func BenchmarkClose(b *testing.B) {
+	url := outside.StartPostgres(b).URL
+	l := loadLedger(b, url, "invoices", *ledgerRows)
+	for round := range 6 {
+		var ids []int
+		for i := range 1000 {
+			ids = append(ids, (round*1000+i)*(i+7919)%*ledgerRows)
+		}
+		l.amend(ids...)
+		kind := "changes"
+		if round == 3 {
+			_, err := connect(b, url).Exec(b.Context(), `DELETE FROM invoices_state_sums WHERE name = 'invoices.seal'`)
+			must(b, err)
+			kind = "scan"
+		}
+		began := time.Now()
+		must(b, l.close())
+		b.ReportMetric(time.Since(began).Seconds(), fmt.Sprint("s/", round, "-", kind))
+	}
+}
