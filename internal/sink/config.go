@@ -160,7 +160,7 @@ func (j *job) checkOrders(p Progress) error {
 
 // options asks the feed for the first of p's loads, or for the changes if p has no load.
 func (j *job) options(p Progress) client.Options {
-	o := client.Options{From: new(p.Checkpoint), History: p.History, Until: j.cfg.Until, Keys: j.cfg.Keys, Before: j.needs.Before, Consumer: j.cfg.Consumer(), Sink: true}
+	o := client.Options{From: new(p.Checkpoint), History: p.History, Until: j.cfg.Until, Keys: j.cfg.Keys, Before: j.readsBefore(), Consumer: j.cfg.Consumer(), Sink: true}
 	if j.needs.KeyOrder {
 		o.Order = client.KeyOrder
 	}

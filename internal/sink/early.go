@@ -238,12 +238,12 @@ func (g *earlyGuard) restoreTombstones(ctx context.Context, w Writer, p Progress
 	}
 	g.cfg.Log.Info("the progress has been set back, so deletes are written again first", "from", p.Checkpoint, "until", until)
 	var deletes []client.Change
-	for b, err := range g.source.batches(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: &until, Keys: g.cfg.Keys}) {
+	for b, err := range g.source.batches(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: &until, Keys: g.cfg.Keys, Before: g.readsBefore()}) {
 		if err != nil {
 			return Fatal(err)
 		}
 		deletes = deletes[:0]
-		for c := range b.All() {
+		for _, c := range g.withhold(slices.Collect(b.All()), w) {
 			if t := g.needs.Tables.Lookup(c.Key); c.Delete && c.TS <= reached[t.Name] {
 				if _, mismatch := t.Row(nil, c.Key, nil, true); mismatch == nil { // A key that does not fit has never had a document.
 					deletes = append(deletes, c)

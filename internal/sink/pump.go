@@ -47,6 +47,7 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, early earlyChan
 		changes = slices.AppendSeq(changes[:0], b.All())
 		cut.wrote(b, changes)
 		early.brought(changes)
+		changes = r.withhold(changes, w)
 		if p.loadsOnlySome() { // Tables may share a prefix.
 			changes = slices.DeleteFunc(changes, func(c client.Change) bool {
 				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // A Feed is what a sink uses of a *client.Client, apart from reading.
@@ -40,9 +41,10 @@ const waitReportInterval = 2 * loadReportInterval
 // A source asks the cluster about the sink's keys and positions. It has no state.
 type source struct {
 	Feed
-	read func(context.Context, client.Options) (reader, error)
-	keys client.Keys
-	log  *slog.Logger
+	read   func(context.Context, client.Options) (reader, error)
+	keys   client.Keys
+	log    *slog.Logger
+	tables *tables.Set
 }
 
 // batches yields a feed's batches until it ends or fails, and warns while it is held up.
@@ -147,7 +149,7 @@ func (s *source) freshPosition(ctx context.Context) (position, error) {
 	return position{now, trial.History()}, nil
 }
 
-// lookUp reads one key as of o.From.
+// lookUp reads what the destination may see of one key, as of o.From.
 func (s *source) lookUp(ctx context.Context, key []byte, o client.Options) (value []byte, found bool, err error) {
 	o.Until, o.Snapshot, o.Keys = o.From, true, client.Keys{Start: key, End: append(bytes.Clone(key), 0)}
 	for b, err := range s.batches(ctx, o) {
@@ -155,7 +157,11 @@ func (s *source) lookUp(ctx context.Context, key []byte, o client.Options) (valu
 			return nil, false, err
 		}
 		for row := range b.All() {
-			return row.Value, true, nil
+			if t := s.tables.Lookup(key); t != nil {
+				value = t.View(key, row.Value)
+				return value, value != nil, nil
+			}
+			return row.Value, true, nil // Its table has been dropped.
 		}
 	}
 	return nil, false, nil

@@ -143,6 +143,8 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 		switch {
 		case setting == "columns":
 			columns = value
+		case slices.Contains([]string{"omit", "keep", "mask", "where"}, setting):
+			return t.setWithholding(setting, value)
 		case value.Kind != yaml.ScalarNode || value.Tag == "!!null":
 			return fmt.Errorf("%s needs one value; put it in quotes if it begins with a brace", setting)
 		case value.Value == "" && setting != "prefix":
@@ -180,6 +182,14 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 		if c.KeyPart == 0 && t.Value == Bytes {
 			return nil, fmt.Errorf("column %s reads a field of the value, but the values of table %s are bytes", c.Name, name)
 		}
+		if t.Withholds() {
+			if err := t.withheld.checkColumn(c); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if t.Withholds() && t.Value != JSON {
+		return nil, fmt.Errorf("table %s has omit, keep, mask or where, so its values must be json", name)
 	}
 	return t, nil
 }
@@ -203,7 +213,7 @@ func (t *Table) set(setting, value string) (err error) {
 	case "value":
 		t.Value, err = parseFormat(value, JSON, Text, Bytes, Any)
 	default:
-		err = fmt.Errorf("%q is unknown; a table has pattern, prefix, prefix_base64, separator, key, value, columns, table, topic and index", setting)
+		err = fmt.Errorf("%q is unknown; a table has pattern, prefix, prefix_base64, separator, key, value, columns, omit, keep, mask, where, table, topic and index", setting)
 	}
 	return err
 }

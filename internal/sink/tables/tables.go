@@ -52,9 +52,10 @@ type Table struct {
 	Columns []Column
 
 	pattern     pattern
-	patternText string // As the file has it.
-	keyParts    int    // The highest KeyPart of any column.
-	fields      *field // The paths of all columns that read the value, or nil.
+	patternText string       // As the file has it.
+	keyParts    int          // The highest KeyPart of any column.
+	fields      *field       // The paths of all columns that read the value, or nil.
+	withheld    *withholding // Or nil.
 }
 
 // A Format says what a table's whole keys or values are.
@@ -154,13 +155,13 @@ func (s *Set) Prefixes() [][]byte {
 }
 
 // Settings describes what cannot change without a reload: which keys go to
-// the table, and in what format. Columns can change, and are left out.
+// the table, in what format, and what it withholds. Columns can change, and are left out.
 func (t *Table) Settings() string {
 	keys := fmt.Sprintf("prefix=%q", t.Prefix)
 	if t.pattern != nil {
 		keys = fmt.Sprintf("pattern=%q", t.pattern.shape(t.Separator))
 	}
-	return fmt.Sprintf("%s separator=%q key=%s value=%s", keys, t.Separator, t.Key, t.Value)
+	return fmt.Sprintf("%s separator=%q key=%s value=%s", keys, t.Separator, t.Key, t.Value) + t.withheld.settings()
 }
 
 // Definitions maps "TABLE.COLUMN" to the column's definition. A sink stores

@@ -1,0 +1,104 @@
+package tables
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/expr-lang/expr"
+	"github.com/expr-lang/expr/ast"
+	"github.com/expr-lang/expr/vm"
+)
+
+// A condition is a table's where, in the language Expr.
+type condition struct {
+	text    string
+	program *vm.Program
+}
+
+// variables are what a condition can read.
+type variables struct {
+	Key   string `expr:"key"`
+	Value any    `expr:"value"`
+}
+
+// repeatableFunctions are those that a condition may call. A row must get the same verdict at any time, so now() is not among them.
+var repeatableFunctions = []string{"all", "any", "none", "count", "len", "abs", "int", "float", "string", "type", "lower", "upper", "trim", "split"}
+
+func parseCondition(text string) (*condition, error) {
+	options := []expr.Option{expr.Env(variables{}), expr.Patch(nullsAreFalse{}), expr.DisableAllBuiltins()}
+	for _, name := range repeatableFunctions {
+		options = append(options, expr.EnableBuiltin(name))
+	}
+	program, err := expr.Compile(text, options...)
+	if err != nil {
+		return nil, fmt.Errorf(`where must be a condition such as value.status != "draft": %w`, err)
+	}
+	return &condition{strings.TrimSpace(text), program}, nil
+}
+
+// errUndecided stands for the library's errors, which may quote a field.
+var errUndecided = errors.New("its table's where is neither true nor false for it, as when text is compared with a number")
+
+func (c *condition) matches(key, value []byte) (bool, error) {
+	result, err := expr.Run(c.program, variables{string(key), decode(bytes.TrimSpace(value))})
+	matches, decided := result.(bool)
+	if err != nil || !decided && result != nil {
+		return false, errUndecided
+	}
+	return matches, nil
+}
+
+// decode takes valid JSON. Unlike json.Unmarshal it keeps whole numbers exact, since they may be ids.
+func decode(raw []byte) any {
+	switch raw[0] {
+	case '{':
+		members := map[string]any{}
+		eachChild(raw, func(name []byte, _ int, value []byte) { members[string(name)] = decode(value) })
+		return members
+	case '[':
+		elements := []any{}
+		eachChild(raw, func(_ []byte, _ int, value []byte) { elements = append(elements, decode(value)) })
+		return elements
+	case '"':
+		return string(unquote(raw))
+	case 't', 'f':
+		return raw[0] == 't'
+	case 'n':
+		return nil
+	}
+	if n, err := strconv.Atoi(string(raw)); err == nil {
+		return n
+	}
+	n, _ := strconv.ParseFloat(string(raw), 64) // One that is too large is infinite.
+	return n
+}
+
+// nullsAreFalse rewrites a condition so that a missing or null field is no error. Its own fields are null, it is not true, and it is neither above nor below anything.
+type nullsAreFalse struct{}
+
+func (nullsAreFalse) Visit(node *ast.Node) {
+	binary := func(left ast.Node, operator string, right ast.Node) ast.Node {
+		return &ast.BinaryNode{Operator: operator, Left: left, Right: right}
+	}
+	orFalse := func(n ast.Node) ast.Node { return binary(n, "??", &ast.BoolNode{}) }
+	isSet := func(n ast.Node) ast.Node { return binary(n, "!=", &ast.NilNode{}) }
+	switch n := (*node).(type) {
+	case *ast.MemberNode:
+		n.Optional = true
+		ast.Patch(node, &ast.ChainNode{Node: n})
+	case *ast.UnaryNode:
+		if n.Operator == "!" || n.Operator == "not" {
+			n.Node = orFalse(n.Node)
+		}
+	case *ast.BinaryNode:
+		if slices.Contains([]string{"&&", "and", "||", "or"}, n.Operator) {
+			n.Left, n.Right = orFalse(n.Left), orFalse(n.Right)
+		} else if slices.Contains([]string{"<", "<=", ">", ">="}, n.Operator) {
+			ast.Patch(node, binary(binary(isSet(n.Left), "&&", isSet(n.Right)), "&&", n))
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package tables
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"go.yaml.in/yaml/v3"
+)
+
+// An action is what a rule does to a field.
+type action string
+
+const (
+	omit  action = "omit"
+	keep  action = "keep"
+	stars action = "stars"
+	last4 action = "last4"
+	hash  action = "hash"
+)
+
+const (
+	maskedText = "****"
+	// minMaskKeyBytes keeps a hash's key from being guessed.
+	minMaskKeyBytes = 16
+	// withheldPrefix begins what stands in for a value to which the rules cannot be applied. That is not JSON, so it is a misfit.
+	withheldPrefix = "withheld, because "
+)
+
+// withholding is what a table keeps from its destination.
+type withholding struct {
+	root    rule
+	texts   []string // Each rule, for Settings.
+	where   *condition
+	hashes  bool
+	maskKey []byte
+}
+
+// A rule is a node in the tree of the paths that a table omits, masks or keeps. A path passes through arrays, to each of their elements.
+type rule struct {
+	action action // Empty if the path goes on.
+	// onlyKept says that members without a rule are omitted.
+	onlyKept bool
+	members  map[string]*rule
+}
+
+// setWithholding reads one of the settings omit, keep, mask and where.
+func (t *Table) setWithholding(setting string, node *yaml.Node) (err error) {
+	if t.withheld == nil {
+		t.withheld = &withholding{}
+	}
+	w := t.withheld
+	switch setting {
+	case "where":
+		if w.where, err = parseCondition(node.Value); err == nil {
+			w.texts = append(w.texts, "where "+w.where.text)
+		}
+		return err
+	case "mask":
+		return eachEntry(node, func(path string, style *yaml.Node) error {
+			if !slices.Contains([]action{stars, last4, hash}, action(style.Value)) {
+				return fmt.Errorf("the mask of %s must be stars, last4 or hash", path)
+			}
+			return w.add(path, action(style.Value))
+		})
+	}
+	if node.Kind != yaml.SequenceNode {
+		return fmt.Errorf("%s needs a list, such as [value.driver.phone]", setting)
+	}
+	if action(setting) == keep {
+		w.root.onlyKept, w.texts = true, append(w.texts, "omit the rest")
+	}
+	for _, path := range node.Content {
+		err = errors.Join(err, w.add(resolved(path).Value, action(setting)))
+	}
+	return err
+}
+
+func (w *withholding) add(source string, a action) error {
+	path, err := parsePath(source)
+	if err != nil || len(path) == 0 || slices.ContainsFunc(path, func(s step) bool { return s.element > 0 }) {
+		return fmt.Errorf(`%q must name a field, as value.driver.phone or value."tax id" does; it takes no [N], since it covers each element of an array`, source)
+	}
+	r := &w.root
+	for i := 0; i < len(path) && r.action == ""; i++ {
+		if r.onlyKept = r.onlyKept || a == keep; r.members == nil {
+			r.members = map[string]*rule{}
+		}
+		if r.members[path[i].name] == nil {
+			r.members[path[i].name] = &rule{}
+		}
+		r = r.members[path[i].name]
+	}
+	if r.action != "" || r.members != nil {
+		return fmt.Errorf("%s overlaps another field of omit, keep or mask; name each field once, and not its parent too", source)
+	}
+	r.action, w.hashes, w.texts = a, w.hashes || a == hash, append(w.texts, string(a)+" "+pathText(path))
+	return nil
+}
+
+// checkColumn refuses a column that could never have its field.
+func (w *withholding) checkColumn(c Column) error {
+	r, onlyKept := &w.root, false
+	for _, s := range c.path {
+		if s.element == 0 && r != nil && r.action == "" {
+			r, onlyKept = r.members[s.name], onlyKept || r.onlyKept
+		}
+	}
+	switch {
+	case r == nil && onlyKept, r != nil && r.action == omit:
+		return fmt.Errorf("column %s reads %s, which is omitted; take out the column, or keep that field", c.Name, c.Source())
+	case r != nil && r.action != "" && r.action != keep && c.Type.Kind != TextKind && c.Type.Kind != JSONKind:
+		return fmt.Errorf("column %s reads %s, which is masked, so it must be text", c.Name, c.Source())
+	}
+	return nil
+}
+
+// settings is empty for a table that withholds nothing, as every table of ee6a5eae's did.
+func (w *withholding) settings() string {
+	if w == nil || len(w.texts) == 0 {
+		return ""
+	}
+	texts := slices.Sorted(slices.Values(w.texts))
+	if w.hashes {
+		texts = append(texts, fmt.Sprintf("--mask-key with the fingerprint %.4x", w.sign(nil)))
+	}
+	return " withholds=(" + strings.Join(texts, "; ") + ")"
+}
+
+// UseMaskKey gives the secret for masks that hash. It must be called before the Set is used, and fails if such a mask lacks one.
+func (s *Set) UseMaskKey(key string) error {
+	for _, t := range s.Tables {
+		if t.withheld == nil || !t.withheld.hashes {
+			continue
+		}
+		if len(key) < minMaskKeyBytes {
+			return fmt.Errorf("table %s masks a field with a hash, which anybody could reverse without a secret; set RANGEFEED_MASK_KEY to one of at least %d bytes, and keep it", t.Name, minMaskKeyBytes)
+		}
+		t.withheld.maskKey = []byte(key)
+	}
+	return nil
+}
+
+// Withholds reports whether the table omits or masks a field, or filters its rows.
+func (t *Table) Withholds() bool { return t.withheld != nil && len(t.withheld.texts) > 0 }
+
+// Filters reports whether the table takes only the rows that meet a condition.
+func (t *Table) Filters() bool { return t.withheld != nil && t.withheld.where != nil }
+
+// View returns what a destination may see of a row's value, or nil if the row is filtered out. A value to which the
+// rules cannot be applied is replaced by a misfit that has nothing of it. The table's rules do not cover a key that is not its own.
+func (t *Table) View(key, value []byte) []byte {
+	w := t.withheld
+	if !t.Withholds() || !t.Owns(key) {
+		if value == nil {
+			return []byte{}
+		}
+		return value
+	}
+	if !IsJSON(value) {
+		return []byte(withheldPrefix + errNotJSON.Error())
+	}
+	if w.where != nil {
+		if matches, err := w.where.matches(key, value); err != nil {
+			return []byte(withheldPrefix + err.Error())
+		} else if !matches {
+			return nil
+		}
+	}
+	if w.root.members == nil && !w.root.onlyKept {
+		return value
+	}
+	return w.appendView(make([]byte, 0, len(value)), bytes.TrimSpace(value), &w.root, false)
+}
+
+func (w *withholding) appendView(dst, raw []byte, r *rule, onlyKept bool) []byte {
+	onlyKept = onlyKept || r.onlyKept
+	switch isScalar := raw[0] != '{' && raw[0] != '['; {
+	case r.action == keep, raw[0] == 'n':
+		return append(dst, raw...)
+	case r.action != "":
+		return w.appendMasked(dst, raw, r.action)
+	case isScalar && onlyKept:
+		return append(dst, "null"...)
+	case isScalar:
+		return append(dst, raw...)
+	}
+	dst = append(dst, raw[0])
+	eachChild(raw, func(name []byte, element int, value []byte) {
+		inner := r
+		if element == 0 {
+			if inner = r.members[string(name)]; inner == nil && onlyKept || inner != nil && inner.action == omit {
+				return
+			}
+			dst, _ = jsontext.AppendQuote(dst, name) // It is UTF-8.
+			dst = append(dst, ':')
+		}
+		if inner == nil {
+			dst = append(dst, value...)
+		} else {
+			dst = w.appendView(dst, value, inner, onlyKept)
+		}
+		dst = append(dst, ',')
+	})
+	return append(bytes.TrimSuffix(dst, []byte(",")), raw[len(raw)-1])
+}
+
+func (w *withholding) appendMasked(dst, raw []byte, style action) []byte {
+	const shown = 4
+	text, masked := raw, maskedText
+	if raw[0] == '"' {
+		text = unquote(raw)
+	}
+	switch {
+	case style == hash:
+		masked = hex.EncodeToString(w.sign(text)[:16])
+	case style == last4 && raw[0] != '{' && raw[0] != '[' && utf8.RuneCount(text) >= 2*shown:
+		runes := []rune(string(text))
+		masked += string(runes[len(runes)-shown:])
+	}
+	dst, _ = jsontext.AppendQuote(dst, masked)
+	return dst
+}
+
+func (w *withholding) sign(text []byte) []byte {
+	mac := hmac.New(sha256.New, w.maskKey)
+	mac.Write(text)
+	return mac.Sum(nil)
+}

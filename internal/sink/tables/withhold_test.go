@@ -1,0 +1,90 @@
+package tables
+
+import (
+	"strings"
+	"testing"
+)
+
+func withRules(t testing.TB, rules string) *Set {
+	set, err := Parse([]byte(`tables: {loads: {prefix: load/, ` + rules + `}}`))
+	if err == nil {
+		err = set.UseMaskKey("0123456789abcdef")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return set
+}
+
+func TestViewWithholdsEverySpellingOfAField(t *testing.T) {
+	for _, c := range [][3]string{
+		{`omit: [value.phone]`, ` {"phone":1, "a":1.10, "ph\u006fne":2} `, `{"a":1.10}`},
+		{`omit: [value.phone]`, `{"phone":1}`, `{}`},
+		{`omit: [value.stops.phone]`, `{"stops":[{"phone":1,"b":2},[{"phone":3}],4]}`, `{"stops":[{"b":2},[{}],4]}`},
+		{`omit: [value.phone]`, `{"phone":555`, "withheld, because it is not JSON"},
+		{`keep: [value.a.b], mask: {value.c.d: stars}`, `{"a":{"b":{"x":1},"y":2},"c":{"d":3,"e":4},"z":5}`, `{"a":{"b":{"x":1}},"c":{"d":"****"}}`},
+		{`keep: [value.a.b]`, `{"a":"secret"}`, `{"a":null}`},
+		{`keep: []`, `{"a":1}`, `{}`},
+		{`mask: {value.a: last4}`, `[{"a":"555-01é3"},{"a":41111234},{"a":"1234"},{"a":null},{"a":["12345678"]}]`, `[{"a":"****01é3"},{"a":"****1234"},{"a":"****"},{"a":null},{"a":"****"}]`},
+		{`mask: {value.a: hash}`, `[{"a":"7"},{"a":7}]`, `[{"a":"f69cf4852626eee19b92af564b9413e4"},{"a":"f69cf4852626eee19b92af564b9413e4"}]`},
+		{`omit: [value.a], where: value.a == 1`, `{"a":1}`, `{}`},
+		{`where: int(value.a) > 1`, `{"a":"secret"}`, withheldPrefix + errUndecided.Error()},
+	} {
+		if got := withRules(t, c[0]).Tables[0].View([]byte("load/1"), []byte(c[1])); string(got) != c[2] {
+			t.Errorf("%s makes %s of %s, want %s", c[0], got, c[1], c[2])
+		}
+	}
+}
+
+func TestWhere(t *testing.T) {
+	const value = `{"id":9007199254740993,"amount":12.5,"status":"open","on":true,"none":null,"stops":[{"city":"Reno"},{}]}`
+	for condition, want := range map[string]bool{
+		`value.id == 9007199254740993`: true, `value.id == 9007199254740992`: false, `value.amount > 12 and value.on`: true,
+		`value.status in ["draft", "void"]`: false, `key endsWith "/1"`: true, `any(value.stops, .city == "Reno")`: true,
+		`value.missing > 1`: false, `value.missing.deeper <= 1`: false, `value.none`: false, `!value.missing`: true,
+		`value.missing || value.on`: true, `value.missing != "draft"`: true, `value.missing == nil`: true, `value.missing startsWith "a"`: false,
+		`value.missing in [1, 2]`: false, `value.missing not in ["a"]`: true, `value.amount in [12, 13]`: false,
+	} {
+		got := withRules(t, "where: '"+condition+"'").Tables[0].View([]byte("load/1"), []byte(value))
+		if want && string(got) != value || !want && got != nil {
+			t.Errorf("%s gives %q, want %t", condition, got, want)
+		}
+	}
+}
+
+func TestBadRulesAreRefused(t *testing.T) {
+	for rules, want := range map[string]string{
+		`omit: value.a`: "needs a list", `omit: [phone]`: "must name a field", `omit: ["value.a[1]"]`: "takes no [N]",
+		`omit: [value.a, value.a.b]`: "overlaps", `mask: {value.a: md5}`: "stars, last4 or hash", `mask: {value.a: hash}`: "RANGEFEED_MASK_KEY",
+		`omit: [value.a], columns: {a: text}`: "is omitted", `keep: [value.b], columns: {a: text}`: "is omitted",
+		`mask: {value.a: stars}, columns: {a: bigint}`: "must be text", `omit: [value.a], value: any`: "must be json",
+		`where: status == 1`: "unknown name status", `where: now() > value.due`: "unknown name now", `where: ""`: "must be a condition",
+	} {
+		set, err := Parse([]byte(`tables: {loads: {prefix: load/, ` + rules + `}}`))
+		if err == nil {
+			err = set.UseMaskKey("")
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %v, want %q", rules, err, want)
+		}
+	}
+}
+
+func TestCheckFindsAMisspeltRule(t *testing.T) {
+	c := NewCheck(withRules(t, `omit: [value.stops.phone, value.fone]`))
+	c.Add([]byte("load/1"), []byte(`{"phone":1,"stops":[{"phone":2}]}`))
+	if lines, ok := c.Report(); ok || len(lines) != 2 || !strings.Contains(lines[0], "no row has value.fone") {
+		t.Errorf("the report is %q", lines)
+	}
+}
+
+func FuzzView(f *testing.F) {
+	f.Add(`{"a":[{"b":1,"c":"x"}],"d":{}}`)
+	table := withRules(f, `omit: [value.a.b], mask: {value.a.c: stars}`).Tables[0]
+	f.Fuzz(func(t *testing.T, value string) {
+		view := table.View(table.Prefix, []byte(value))
+		if IsJSON(view) != IsJSON([]byte(value)) || string(table.View(table.Prefix, view)) != string(view) {
+			t.Errorf("the view of %q is %q", value, view)
+		}
+	})
+}

@@ -1,0 +1,65 @@
+package sink
+
+import (
+	"slices"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// What a table withholds is taken out as values are read from the cluster, here and in source.lookUp.
+// So no destination, dead letter, error or log can have it. See journal/withholding.md.
+
+// An Audited Writer compares what it is given with the stores' own sums.
+type Audited interface {
+	// Withheld is told how much the sum of the feed's change at ts exceeds that of what Write gets of it.
+	Withheld(ts client.Timestamp, excess client.Sum)
+}
+
+// readsBefore reports whether the feed must have previous values. They tell a filter whether the destination has a row.
+func (j *job) readsBefore() bool {
+	return j.needs.Before || slices.ContainsFunc(j.needs.Tables.Tables, (*tables.Table).Filters)
+}
+
+// withhold returns what the destination may see of some rows or changes, in their own memory.
+// A row that stops matching its table's filter is deleted, and one that begins to match is new.
+func (j *job) withhold(changes []client.Change, w Writer) []client.Change {
+	if !slices.ContainsFunc(j.needs.Tables.Tables, (*tables.Table).Withholds) {
+		return changes
+	}
+	audited, isAudited := w.(Audited)
+	shown := changes[:0]
+	for _, c := range changes {
+		view, visible := viewOf(j.needs.Tables.Lookup(c.Key), c)
+		if !j.needs.Before {
+			view.Before = nil
+		}
+		if visible {
+			shown = append(shown, view)
+		}
+		if isAudited && !c.Row {
+			excess := c.Sum()
+			if visible {
+				excess = Minus(excess, view.Sum())
+			}
+			audited.Withheld(c.TS, excess)
+		}
+	}
+	return shown
+}
+
+func viewOf(t *tables.Table, c client.Change) (_ client.Change, visible bool) {
+	if c.Before != nil {
+		c.Before = t.View(c.Key, c.Before)
+	}
+	if !c.Delete {
+		c.Value = t.View(c.Key, c.Value)
+		c.Delete = c.Value == nil
+	}
+	return c, !c.Delete || c.Before != nil || !t.Filters()
+}
+
+// Minus returns the sum that b lacks of a. Both of its parts wrap around.
+func Minus(a, b client.Sum) client.Sum {
+	return client.Sum{Count: a.Count - b.Count, Digest: a.Digest - b.Digest}
+}
