@@ -32,6 +32,12 @@ fetch_tikv() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/*.java
 fetch_tikv-old() { fetch_tikv "$1"; }
 fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
 fetch_engines() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/engines.txt; }
+fetch_avro() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check 'confluent-kafka[avro]==2.16.2'; }
+fetch_registry() {
+  mvn --quiet --batch-mode org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy \
+    -Dartifact=io.apicurio:apicurio-registry-app:2.3.1.Final:tar.gz:all -DoutputDirectory="$1"
+  tar -xzf "$1"/*.tar.gz -C "$1"
+}
 # The release that pip installs under most versions of Python.
 fetch_python-old() { "$cache/python/bin/pip" install --quiet --disable-pip-version-check --no-deps --target "$1" tikv-client==0.0.3; }
 fetch_ycsb() { (cd ycsb && CGO_ENABLED=0 go build -o "$1/go-ycsb" github.com/pingcap/go-ycsb/cmd/go-ycsb); }
@@ -78,10 +84,12 @@ engines=$!
 # One after another, because Maven does not lock its local repository.
 once kafka java/kafka/*
 once opensearch java/opensearch/*
+once registry
 once readers java/readers/*
 once tikv java/tikv/* ../examples/java/*
 once tikv-old java/tikv-old/* java/tikv/* ../examples/java/*
 wait $python
 wait $engines
 once python-old
+once avro
 wait $ycsb

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
+	"github.com/twmb/franz-go/pkg/sr"
 	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
@@ -32,6 +33,8 @@ func newSinkKafka() *cobra.Command {
 with checkpoints. Readers that use isolation.level=read_committed see each change once.`,
 		Example: `  rangefeed sink kafka --brokers localhost:9092 --topic changes
   rangefeed sink kafka --name connect --brokers localhost:9092 --tables tables.yaml --debezium
+  rangefeed sink kafka --name avro --brokers localhost:9092 --tables tables.yaml \
+      --format avro --schema-registry http://localhost:8081
   rangefeed sink kafka --brokers kafka:9093 --topic changes \
       --tls-ca ca.crt --tls-cert client.crt --tls-key client.key`,
 	}
@@ -39,11 +42,10 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 	f := cmd.Flags()
 	f.Var((*addressList)(&cfg.Brokers), "brokers", "addresses of some brokers (required)")
 	f.Int32Var(&cfg.Partitions, "topic-partitions", -1, "how many partitions a new topic gets, or -1 for the broker's default")
-	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with checkpoints in TOPIC.checkpoints")
-	f.BoolVar(&cfg.Schemas, "debezium-schemas", true, "put a schema in each Debezium record, as Kafka Connect expects by default")
 	f.DurationVar(&cfg.TransactionTimeout, "transaction-timeout", 5*time.Minute, "how long the largest transaction may take to send")
 	f.BoolVar(&cfg.AllowLossyTopics, "allow-lossy-topics", false, "write even to topics that could lose acknowledged records in a power cut")
 	compression := f.String("compression", "", "`CODEC` for batches: none, snappy, lz4 or zstd (default none, but lz4 for records with schemas)")
+	setFormat := kafkaFormatFlags(cmd, &cfg)
 	secure, login := kafkaTLSFlags(cmd), kafkaLoginFlags(cmd)
 	require(cmd, "brokers")
 	return sinkVerb(cmd, "topic", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
@@ -51,12 +53,11 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 		if interval, _ := f.GetDuration("interval"); interval >= cfg.TransactionTimeout {
 			return nil, fmt.Errorf("--interval %s must be below --transaction-timeout %s, or the broker would abort each transaction before its commit", interval, cfg.TransactionTimeout)
 		}
+		if err := setFormat(); err != nil {
+			return nil, err
+		}
 		usual := "none"
-		if !cfg.Debezium {
-			if err := refuseUnused(cmd, "without --debezium", "debezium-schemas"); err != nil {
-				return nil, err
-			}
-		} else if cfg.Schemas {
+		if cfg.Debezium && cfg.Schemas {
 			usual = "lz4" // Most of each record is the same schema.
 		}
 		codec, ok := map[string]kgo.CompressionCodec{
@@ -82,6 +83,41 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 		}
 		return kafka.New(cfg)
 	})
+}
+
+// kafkaFormatFlags returns a function that completes cfg from them.
+func kafkaFormatFlags(cmd *cobra.Command, cfg *kafka.Config) func() error {
+	f := cmd.Flags()
+	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with checkpoints in TOPIC.checkpoints")
+	f.BoolVar(&cfg.Schemas, "debezium-schemas", true, "put a schema in each Debezium record, as Kafka Connect expects by default")
+	format := f.String("format", "json", "`FORMAT` of the records: json, or avro, which implies --debezium")
+	registry := f.String("schema-registry", "", "for Avro, the `URL` of a registry with Confluent's API, with any user and password; prefer RANGEFEED_SCHEMA_REGISTRY")
+	var trust certs.Outside
+	f.StringVar(&trust.CA, "schema-registry-ca", "", "PEM `FILE` of the authorities to trust for that URL, in place of the system's")
+	return func() error {
+		switch *format {
+		case "json":
+			err := refuseUnused(cmd, "without --format avro", "schema-registry", "schema-registry-ca")
+			if err == nil && !cfg.Debezium {
+				err = refuseUnused(cmd, "without --debezium", "debezium-schemas")
+			}
+			return err
+		case "avro":
+			cfg.Debezium, cfg.Schemas = true, false
+		default:
+			return fmt.Errorf("--format is %q; it must be json or avro", *format)
+		}
+		u, err := url.Parse(strings.TrimSuffix(*registry, "/"))
+		if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" {
+			return errors.New("--format avro needs --schema-registry with a URL, such as http://localhost:8081")
+		}
+		options := []sr.ClientOpt{sr.HTTPClient(&http.Client{Transport: trust.Transport(&http.Transport{Proxy: http.ProxyFromEnvironment})})}
+		if password, _ := u.User.Password(); u.User != nil {
+			options, u.User = append(options, sr.BasicAuth(u.User.Username(), password)), nil // Errors quote the URL.
+		}
+		cfg.Registry, err = sr.NewClient(append(options, sr.URLs(u.String()))...)
+		return errors.Join(err, trust.Check(), refuseUnused(cmd, "with --format avro", "debezium-schemas"))
+	}
 }
 
 // kafkaTLSFlags returns a function that gives their settings, or nil for plaintext.

@@ -25,8 +25,15 @@ func StartOpenSearch(t testing.TB) *OpenSearch {
 			"http.port="+port, "transport.port=0", "discovery.type=single-node",
 			"http.type=netty4", "transport.type=netty4", "cluster.routing.allocation.disk.threshold_enabled=false")
 	}
-	o.ready = func(ctx context.Context) error {
-		req, err := http.NewRequestWithContext(ctx, http.MethodGet, o.URL+"/_cluster/health?wait_for_status=yellow&timeout=1s", nil)
+	o.ready = answers(o.URL + "/_cluster/health?wait_for_status=yellow&timeout=1s")
+	o.Start()
+	return o
+}
+
+// answers returns a check that a URL answers with 200.
+func answers(url string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 		if err != nil {
 			return err
 		}
@@ -40,6 +47,4 @@ func StartOpenSearch(t testing.TB) *OpenSearch {
 		}
 		return nil
 	}
-	o.Start()
-	return o
 }

@@ -101,6 +101,16 @@ func (p process) output() string {
 	return string(text)
 }
 
+func (p process) says(text string) {
+	p.t.Helper()
+	eventually(p.t, func() error {
+		if !strings.Contains(p.output(), text) {
+			return errors.New("the sink does not say " + text + ":\n" + p.output())
+		}
+		return nil
+	})
+}
+
 func (p process) exits(code int, saying string) process {
 	p.t.Helper()
 	defer time.AfterFunc(patience, func() { _ = p.Process.Kill() }).Stop()

@@ -127,37 +127,41 @@ func deletesNothing(c entry) bool { return c.Delete && c.Before == nil && !c.rep
 
 func (c entry) inTransaction() bool { return !c.Row && !c.replayed }
 
+// An image is a row before or after a change.
+type image struct {
+	exists bool
+	row    []tables.Value
+	value  []byte
+	brief  bool // Whether the value is left out.
+}
+
+// images returns what an envelope says of a change. The rows are valid until the next call.
+func (f *debeziumFormat) images(table *debeziumTable, c entry) (op string, before, after image) {
+	switch op = "c"; {
+	case c.resent: // As an update, since readers would add a second "r" to their sums again.
+		op, before = "u", image{true, c.sentRow, c.Value, c.brief}
+	case c.Row:
+		op = "r"
+	case c.Before != nil:
+		f.before, _ = table.Row(f.before, c.Key, c.Before, c.keyOnly) // A misfit must not stop the change that corrects it.
+		op, before = "u", image{true, f.before, c.Before, c.brief}
+	case c.Delete: // Readers look for its key here.
+		before = image{exists: true, row: c.row, brief: true}
+	}
+	if c.Delete {
+		return "d", before, image{}
+	}
+	return op, before, image{exists: true, row: c.row, value: c.Value}
+}
+
 func (f *debeziumFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	if deletesNothing(c) {
 		return dst
 	}
-	table, op := &f.tables[t.table.Position], "c"
-	dst = append(append(dst, table.envelope.before...), `{"before":`...)
-	switch {
-	case c.brief && c.resent:
-		op, dst = "u", append(table.appendKeyAndColumns(dst, c.Key, c.sentRow), '}')
-	case c.resent: // As an update, since readers would add a second "r" to their sums again.
-		op, dst = "u", table.appendRow(dst, c.Key, c.Value, c.sentRow)
-	case c.Row:
-		op, dst = "r", append(dst, "null"...)
-	case c.Before != nil:
-		f.before, _ = table.Row(f.before, c.Key, c.Before, c.keyOnly) // A misfit must not stop the change that corrects it.
-		if op = "u"; c.brief {
-			dst = append(table.appendKeyAndColumns(dst, c.Key, f.before), '}')
-		} else {
-			dst = table.appendRow(dst, c.Key, c.Before, f.before)
-		}
-	case c.Delete: // Readers look for its key here.
-		dst = append(table.appendKeyAndColumns(dst, c.Key, c.row), '}')
-	default:
-		dst = append(dst, "null"...)
-	}
-	dst = append(dst, `,"after":`...)
-	if c.Delete {
-		op, dst = "d", append(dst, "null"...)
-	} else {
-		dst = table.appendRow(dst, c.Key, c.Value, c.row)
-	}
+	table := &f.tables[t.table.Position]
+	op, before, after := f.images(table, c)
+	dst = table.appendImage(append(append(dst, table.envelope.before...), `{"before":`...), c.Key, before)
+	dst = table.appendImage(append(dst, `,"after":`...), c.Key, after)
 	dst = append(append(dst, `,"source":{"version":"1","connector":"rangefeed","name":"`...), f.session.Name...)
 	dst = append(append(dst, `","db":"rangefeed","table":"`...), table.Name...)
 	dst = strconv.AppendBool(append(dst, `","snapshot":"`...), c.Row)
@@ -169,32 +173,37 @@ func (f *debeziumFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	return append(append(dst, '}'), table.envelope.after...)
 }
 
-func (t *debeziumTable) appendRow(dst, key, value []byte, row []tables.Value) []byte {
-	dst = append(t.appendKeyAndColumns(dst, key, row), ',')
-	return append(appendBytes(dst, "value", value, t.Value), '}')
-}
-
-func (t *debeziumTable) appendKeyAndColumns(dst, key []byte, row []tables.Value) []byte {
-	dst = appendBytes(append(dst, '{'), "key", key, t.Key)
-	for i, column := range t.Columns {
-		dst = append(append(append(dst, `,"`...), column.Name...), `":`...)
-		dst = appendColumn(dst, column.Type, row[i])
+func (t *debeziumTable) appendImage(dst, key []byte, im image) []byte {
+	if !im.exists {
+		return append(dst, "null"...)
 	}
-	return dst
+	dst = appendBytes(append(dst, '{'), "key", key, t.Key)
+	for i := range t.Columns {
+		dst = append(append(append(dst, `,"`...), t.Columns[i].Name...), `":`...)
+		dst = appendColumn(dst, t.Columns[i].Type, im.row[i])
+	}
+	if !im.brief {
+		dst = appendBytes(append(dst, ','), "value", im.value, t.Value)
+	}
+	return append(dst, '}')
 }
 
-// appendPlace says which event of its transaction a change will be, in all and in its table.
+// place says which event of its transaction a change will be, in all and in its table.
+func (f *debeziumFormat) place(table *debeziumTable, c entry) (inAll, inTable int64) {
+	if c.TS != f.open {
+		return 1, 1
+	}
+	return f.events + 1, table.events + 1
+}
+
 func (f *debeziumFormat) appendPlace(dst []byte, table *debeziumTable, c entry) []byte {
 	if !c.inTransaction() {
 		return append(dst, "null"...)
 	}
-	var inAll, inTable int64
-	if c.TS == f.open {
-		inAll, inTable = f.events, table.events
-	}
+	inAll, inTable := f.place(table, c)
 	dst = f.appendID(append(dst, '{'), c.TS)
-	dst = strconv.AppendInt(append(dst, `,"total_order":`...), inAll+1, 10)
-	return append(strconv.AppendInt(append(dst, `,"data_collection_order":`...), inTable+1, 10), '}')
+	dst = strconv.AppendInt(append(dst, `,"total_order":`...), inAll, 10)
+	return append(strconv.AppendInt(append(dst, `,"data_collection_order":`...), inTable, 10), '}')
 }
 
 func (f *debeziumFormat) appendID(dst []byte, ts client.Timestamp) []byte {
@@ -208,6 +217,16 @@ func (f *debeziumFormat) send(t *topic, r *kgo.Record, c entry, produce func(*kg
 		produce(r)
 		return
 	}
+	f.count(t, c, produce)
+	key, partition := r.Key, r.Partition // The producer owns r from here on.
+	produce(r)
+	if c.Delete {
+		produce(&kgo.Record{Topic: t.name, Partition: partition, Key: tombstoneKey(key)})
+	}
+}
+
+// count adds a change to its transaction, which it begins if need be.
+func (f *debeziumFormat) count(t *topic, c entry, produce func(*kgo.Record)) {
 	if c.inTransaction() {
 		if c.TS != f.open {
 			f.endTransaction(produce)
@@ -216,11 +235,6 @@ func (f *debeziumFormat) send(t *topic, r *kgo.Record, c entry, produce func(*kg
 		}
 		f.events++
 		f.tables[t.table.Position].events++
-	}
-	key, partition := r.Key, r.Partition // The producer owns r from here on.
-	produce(r)
-	if c.Delete {
-		produce(&kgo.Record{Topic: t.name, Partition: partition, Key: tombstoneKey(key)})
 	}
 }
 

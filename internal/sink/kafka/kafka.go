@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -45,6 +46,8 @@ type Config struct {
 	Partitions int32  // For a topic that is not there yet. -1 is the broker's default.
 	Debezium   bool   // Debezium's envelope, rather than the feed's own JSON.
 	Schemas    bool   // With Debezium, put Kafka Connect's schema in each record.
+	// Registry, with Debezium and without Schemas, has the envelopes written in Avro, under schemas that it keeps.
+	Registry *sr.Client
 	// TransactionTimeout is how long the largest transaction may take to send,
 	// and so how long a dead sink with no successor holds up readers.
 	TransactionTimeout time.Duration
@@ -84,6 +87,9 @@ func (d *Destination) Needs() sink.Needs {
 	if d.cfg.Debezium { // A schema is part of a record's key, which picks its partition.
 		settings += fmt.Sprintf(" schemas=%t", d.cfg.Schemas)
 	}
+	if d.cfg.Registry != nil {
+		settings += " avro=true"
+	}
 	schema := sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Topic })
 	return sink.Needs{
 		Tables: d.tables, Schema: schema, Before: d.cfg.Debezium, Appends: true, Settings: settings,
@@ -105,7 +111,9 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 
 func (d *Destination) newWriter(s sink.Session) *writer {
 	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}, ownProducers: map[int64]bool{}, maxProgressBytes: smallBatchBytes}
-	if d.cfg.Debezium {
+	if d.cfg.Registry != nil {
+		w.format = &avroFormat{debeziumFormat: newDebeziumFormat(d.tables, w.cfg.Name, false, s)}
+	} else if d.cfg.Debezium {
 		w.format = newDebeziumFormat(d.tables, w.cfg.Name, d.cfg.Schemas, s)
 	}
 	return w
@@ -157,6 +165,11 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	}
 	if _, err := w.readSiblings(ctx, admin); err != nil {
 		return stored, err
+	}
+	if f, ok := w.format.(*avroFormat); ok { // A copy whose schema is refused must not fence one that runs.
+		if err := f.register(ctx, w.cfg.Registry, latest.Progress); err != nil {
+			return stored, err
+		}
 	}
 	if err := createTopics(ctx, admin, w.readersTopics()); err != nil {
 		return stored, err

@@ -182,6 +182,9 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
 	}
 	e := entry{Change: c, row: w.row, replayed: w.replays(c)}
+	if w.cfg.Registry != nil && deletesNothing(e) { // It has no envelope, and Avro's topics have no tombstones.
+		return nil
+	}
 	// Each column reaches a row once, by the load that adds it. Readers that
 	// take a previous row off their sums then take off exactly what they had added.
 	var ahead []sink.Load

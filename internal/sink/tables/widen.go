@@ -26,3 +26,10 @@ func Widens(before, after string) bool {
 	}
 	return from == to || from.Kind == to.Kind && from.Epoch == "" // A unit lets in numbers, and changes no time that fitted without it.
 }
+
+// TypeOf returns the type of a column, if there is such a column.
+func (d Definitions) TypeOf(table, column string) (Type, bool) {
+	text, _, _ := strings.Cut(d[table+"."+column], " ")
+	t, err := parseType(text)
+	return t, err == nil
+}

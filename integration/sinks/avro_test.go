@@ -1,0 +1,62 @@
+//go:build integration
+
+package sinks
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/integration/outside"
+)
+
+func TestConfluentsClientReadsAvroAcrossAnEditAndATakeover(t *testing.T) {
+	t.Parallel()
+	registry, k, l := outside.StartRegistry(t), outside.StartKafka(t), startLab(t)
+	args := func(registry, columns string) []string {
+		return []string{"kafka", "--name=avro", "--brokers", k.Addr, "--format=avro", "--schema-registry", registry, "--tables", tablesFile(t,
+			`tables: {invoices: {prefix: invoice/, columns: {n: bigint, rate: double, paid: boolean, at: timestamp, due: date, lines: json, `+columns+`}}}`)}
+	}
+	const first, second = `amount: "decimal(38,2)"`, `amount: "decimal(38,2)", carrier: text`
+	l.commit(t, "invoice/1", `{"n":-9007199254740993,"rate":0.1,"paid":true,"at":"2027-01-04T05:06:07.000008Z","due":"1969-12-31","lines":[1],`+
+		`"amount":-123456789012345678901234567890123456.78,"carrier":"Müller"}`)
+	l.catchUp(t, args(registry+"/wrong", first)...).exits(1, "check the path")
+	l.catchUp(t, args(registry, first)...).exits(0, "")
+	earlier := l.start(t, args(registry, first)...)
+	earlier.says("copying")
+	l.start(t, append(args(registry, second), "--until=0")...).exits(0, "")
+	earlier.exits(1, "")
+	l.commit(t, "invoice/1", `{"amount":1.28}`, "invoice/never", "", "invoice/\xff", `{"amount":-1.29}`)
+	l.commit(t, "invoice/1", "")
+	l.catchUp(t, args(registry, second+`, fee: "decimal(9,2)"`)...).exits(0, "")
+	l.catchUp(t, args(registry, second+`, fee: "decimal(10,3)"`)...).exits(1, "Avro cannot read")
+	l.catchUp(t, args(registry, second+`, fee: "decimal(12,2)"`)...).exits(0, "")
+	if versions := get(t, registry+"/subjects/invoices-value/versions"); strings.Count(versions, ",") != 3 {
+		t.Errorf("the registry has the versions %s, want one for each file that was taken", versions)
+	}
+
+	var complaints strings.Builder
+	reader := exec.CommandContext(t.Context(), outside.Fetched("avro", "bin", "python"), outside.Root("integration", "python", "read_avro.py"), k.Addr, registry, "invoices")
+	reader.Stderr = &complaints
+	output, err := reader.Output()
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	want := [][]string{
+		{`{"key": "b'invoice/1'", "before": null, "after": {"key": "invoice/1", "key_bytes": null, "n": -9007199254740993, "rate": 0.1, "paid": true, ` +
+			`"at": "2027-01-04 05:06:07.000008+00:00", "due": "1969-12-31", "lines": "[1]", "amount": "-123456789012345678901234567890123456.78", "value": "{`, `"op": "r"`, `"transaction": null`},
+		{`"carrier": null`, `"carrier": "Müller"`, `"op": "u"`, `"name": "avro", "db": "rangefeed", "table": "invoices", "snapshot": "true"`},
+		{`"fee": null`, `"op": "u"`},
+		{`"carrier": "Müller"`, `"amount": "1.28"`, `"op": "u"`, `"total_order": 1`},
+		{`"before": null, "after": {"key": null, "key_bytes": "b'invoice/\\xff'"`, `"amount": "-1.29"`, `"op": "c"`, `"total_order": 2`},
+		{`"amount": "1.28"`, `"after": null`, `"op": "d"`},
+	}
+	if err != nil || len(lines) != len(want) {
+		t.Fatalf("the reader gave %v, and should have %d records:\n%s%s", err, len(want), output, &complaints)
+	}
+	for i, parts := range want {
+		for _, part := range parts {
+			if !strings.Contains(lines[i], part) {
+				t.Errorf("record %d lacks %s: %s", i, part, lines[i])
+			}
+		}
+	}
+}
