@@ -65,6 +65,7 @@ func loadLedger(t testing.TB, url, name string, rows int) *ledger {
 	must(t, err)
 	t.Cleanup(l.w.Close)
 	l.progress = sink.Progress{Version: sink.ProgressVersion, Schema: needs.Schema, Since: map[string]client.Timestamp{name: start}, Start: start, Checkpoint: start}
+	l.progress.Loading, l.progress.Loads = true, []sink.Load{{Tables: []string{name}}}
 	must(t, l.w.Commit(t.Context(), l.progress), l.w.(sink.Backfiller).Backfill(t.Context(), nil, nil))
 	for id := range rows {
 		row := invoice(id, start)
@@ -73,6 +74,8 @@ func loadLedger(t testing.TB, url, name string, rows int) *ledger {
 			t.Fatal(err)
 		}
 	}
+	must(t, l.w.Commit(t.Context(), l.progress))
+	l.progress.Loading, l.progress.Loads = false, nil
 	l.amend()
 	must(t, l.close())
 	return l
