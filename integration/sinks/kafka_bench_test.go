@@ -41,7 +41,11 @@ func BenchmarkEnvelopes(b *testing.B) {
 	for i := range changes {
 		changes[i] = client.Change{TS: client.Timestamp(471534560870400001 + i/4), Key: fmt.Appendf(nil, "load/%d", random.IntN(1+random.IntN(3e6))), Value: value(), Before: value()}
 	}
-	for name, cfg := range map[string]kafka.Config{"json": {Schemas: true, Options: []kgo.Opt{kgo.ProducerBatchCompression(kgo.Lz4Compression())}}, "avro": {Registry: registry}} {
+	for name, cfg := range map[string]kafka.Config{
+		"json_lz4":    {Schemas: true, Options: []kgo.Opt{kgo.ProducerBatchCompression(kgo.Lz4Compression())}},
+		"json_snappy": {Schemas: true, Options: []kgo.Opt{kgo.ProducerBatchCompression(kgo.SnappyCompression())}},
+		"avro":        {Registry: registry},
+	} {
 		b.Run(name, func(b *testing.B) {
 			cfg.Name, cfg.Brokers, cfg.Debezium, cfg.Partitions = fmt.Sprint(name, random.Uint32()), []string{k.Addr}, true, 4
 			cfg.TransactionTimeout, cfg.AllowLossyTopics = patience, true

@@ -48,6 +48,7 @@ type debeziumFormat struct {
 	open   client.Timestamp // The transaction that has had its BEGIN, if events > 0.
 	events int64
 	before []tables.Value // Only memory to reuse.
+	arena  arena
 }
 
 type debeziumTable struct {
@@ -246,20 +247,27 @@ func (f *debeziumFormat) endTransaction(produce func(*kgo.Record)) {
 	if f.events == 0 {
 		return
 	}
-	counts := fmt.Appendf(nil, `"event_count":%d,"data_collections":[`, f.events)
+	counts := strconv.AppendInt(append(make([]byte, 0, 256), `"event_count":`...), f.events, 10)
+	counts = append(counts, `,"data_collections":[`...)
 	for i := range f.tables {
 		if t := &f.tables[i]; t.events > 0 {
-			counts, t.events = fmt.Appendf(counts, `{"data_collection":"rangefeed.%s","event_count":%d},`, t.Name, t.events), 0
+			counts = append(append(append(counts, `{"data_collection":"rangefeed.`...), t.Name...), `","event_count":`...)
+			counts, t.events = append(strconv.AppendInt(counts, t.events, 10), "},"...), 0
 		}
 	}
 	counts[len(counts)-1], f.events = ']', 0
 	produce(f.boundary("END", counts))
 }
 
+// boundary does without fmt, since small transactions have more boundaries than changes.
 func (f *debeziumFormat) boundary(status string, counts []byte) *kgo.Record {
-	id := f.appendID(nil, f.open)
-	value := fmt.Appendf(nil, `{"status":"%s",%s,"ts_ms":%d,%s}`, status, id, f.open.Time().UnixMilli(), counts)
-	return &kgo.Record{Topic: f.boundaries, Key: f.boundaryKey.wrap(nil, fmt.Appendf(nil, "{%s}", id)), Value: f.boundaryValue.wrap(nil, value)}
+	b := f.appendID(append(append(f.arena.room(), f.boundaryKey.before...), '{'), f.open)
+	b = append(append(b, '}'), f.boundaryKey.after...)
+	keyBytes := len(b)
+	b = append(append(append(b, f.boundaryValue.before...), `{"status":"`...), status...)
+	b = strconv.AppendInt(append(f.appendID(append(b, `",`...), f.open), `,"ts_ms":`...), f.open.Time().UnixMilli(), 10)
+	b = append(append(append(append(b, ','), counts...), '}'), f.boundaryValue.after...)
+	return f.arena.keep(f.boundaries, b, keyBytes)
 }
 
 // checkpoint needs the topic's offsets, so all that was sent must have been acknowledged.

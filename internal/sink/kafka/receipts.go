@@ -42,6 +42,8 @@ type receipts struct {
 	mu sync.Mutex
 	// The last record of the transactions before the open one, that one's first, and the last of all.
 	settled, first, last []receipt
+	// latest is not in last yet. Records are acknowledged a batch at a time, and only the end of each needs its checksum.
+	latest *kgo.Record
 }
 
 // resume starts from those of a commit.
@@ -50,20 +52,31 @@ func (rs *receipts) resume(committed []receipt, partitions int) {
 	defer rs.mu.Unlock()
 	rs.settled, rs.first = make([]receipt, partitions), make([]receipt, partitions)
 	copy(rs.settled, committed)
-	rs.last = slices.Clone(rs.settled)
+	rs.last, rs.latest = slices.Clone(rs.settled), nil
 }
 
 func (rs *receipts) acknowledged(r *kgo.Record) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if rs.last[r.Partition] = receiptOf(r); rs.first[r.Partition] == (receipt{}) {
-		rs.first[r.Partition] = rs.last[r.Partition]
+	if rs.first[r.Partition] == (receipt{}) {
+		rs.first[r.Partition] = receiptOf(r)
+	}
+	if rs.latest != nil && rs.latest.Partition != r.Partition {
+		rs.noteLatestLocked()
+	}
+	rs.latest = r
+}
+
+func (rs *receipts) noteLatestLocked() {
+	if rs.latest != nil {
+		rs.last[rs.latest.Partition], rs.latest = receiptOf(rs.latest), nil
 	}
 }
 
 func (rs *receipts) now() (settled, first, last []receipt) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	rs.noteLatestLocked()
 	return slices.Clone(rs.settled), slices.Clone(rs.first), slices.Clone(rs.last)
 }
 

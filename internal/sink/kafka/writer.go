@@ -23,9 +23,6 @@ import (
 const (
 	// batchOverheadBytes covers the framing of a batch with one record.
 	batchOverheadBytes = 512
-	// Records are cut from blocks of memory, which saves two allocations on each.
-	arenaBytes   = 256 << 10
-	arenaRecords = 512
 
 	abortTimeout = 2 * time.Second
 )
@@ -84,9 +81,7 @@ type writer struct {
 	failed                           atomic.Pointer[error]
 
 	row, sentRow []tables.Value
-	scratch      []byte
-	bytes        []byte
-	records      []kgo.Record
+	arena        arena
 }
 
 // written returns all the topics that the sink writes to, but for its progress.
@@ -240,22 +235,12 @@ func hideAdded(row []tables.Value, t *tables.Table, loads []sink.Load) {
 }
 
 func (w *writer) encode(t *topic, c entry) (*kgo.Record, error) {
-	w.scratch = w.format.appendKey(w.scratch[:0], t, c.Key)
-	keyBytes := len(w.scratch)
-	w.scratch = w.format.appendChange(w.scratch, t, c)
-	if len(w.scratch) > t.maxBatchBytes-batchOverheadBytes {
-		return nil, fmt.Errorf("its record has %d bytes, too many for topic %s, whose max.message.bytes is %d", len(w.scratch), t.name, t.maxBatchBytes)
+	key := w.format.appendKey(w.arena.room(), t, c.Key)
+	both := w.format.appendChange(key, t, c)
+	if len(both) > t.maxBatchBytes-batchOverheadBytes {
+		return nil, fmt.Errorf("its record has %d bytes, too many for topic %s, whose max.message.bytes is %d", len(both), t.name, t.maxBatchBytes)
 	}
-	if len(w.bytes) < len(w.scratch) {
-		w.bytes = make([]byte, max(arenaBytes, len(w.scratch)))
-	}
-	if len(w.records) == 0 {
-		w.records = make([]kgo.Record, arenaRecords)
-	}
-	n, record := copy(w.bytes, w.scratch), &w.records[0]
-	record.Topic, record.Key, record.Value = t.name, w.bytes[:keyBytes], w.bytes[keyBytes:n]
-	w.bytes, w.records = w.bytes[n:], w.records[1:]
-	return record, nil
+	return w.arena.keep(t.name, both, len(key)), nil
 }
 
 // Flush has nothing to wait for, since a change is refused before it is sent or not at all.

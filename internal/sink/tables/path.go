@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -138,40 +137,51 @@ var allowDuplicates = jsontext.AllowDuplicateNames(true)
 // IsJSON reports whether value is one JSON text, in valid UTF-8.
 func IsJSON(value []byte) bool { return jsontext.Value(value).IsValid(allowDuplicates) }
 
-type scanner struct {
-	input   bytes.Buffer // The decoder reads a Buffer in place, without a copy.
-	decoder jsontext.Decoder
-}
-
-var scanners = sync.Pool{New: func() any { return new(scanner) }}
-
-// eachChild visits the members of an object, or the elements of an array, with
-// parts of raw. That must be valid JSON, so reading it cannot fail.
+// eachChild visits the members of an object, or the elements of an array, with parts of raw. That must
+// be valid JSON, so this only looks for where each part ends. A decoder would check it all again.
 func eachChild(raw []byte, visit func(name []byte, element int, value []byte)) {
 	if raw[0] != '{' && raw[0] != '[' {
 		return
 	}
-	s := scanners.Get().(*scanner)
-	defer scanners.Put(s)
-	s.input = *bytes.NewBuffer(raw)
-	d := &s.decoder
-	d.Reset(&s.input, allowDuplicates)
+	at := 1
 	next := func() []byte {
-		value, err := d.ReadValue()
-		if err != nil {
-			panic(fmt.Sprintf("tables: %v in JSON that was valid: %.200q", err, raw))
+		for separates(raw[at]) {
+			at++
 		}
-		end := int(d.InputOffset())
-		return raw[end-len(value) : end : end]
+		start := at
+		at = endOfValue(raw, at)
+		return raw[start:at:at]
 	}
-	_, _ = d.ReadToken()
-	for element := 1; d.PeekKind() != '}' && d.PeekKind() != ']'; element++ {
+	for element, part := 1, next(); len(part) > 0; element, part = element+1, next() {
 		if raw[0] == '[' {
-			visit(nil, element, next())
-			continue
+			visit(nil, element, part)
+		} else {
+			visit(unquote(part), 0, next())
 		}
-		name := unquote(next())
-		visit(name, 0, next())
+	}
+}
+
+func separates(b byte) bool { return b == ',' || b == ':' || b <= ' ' }
+
+// endOfValue returns the index after the value that begins at i, inside valid JSON. It returns i itself at a closing bracket.
+func endOfValue(raw []byte, i int) int {
+	for depth := 0; ; i++ {
+		switch b := raw[i]; {
+		case b == '"':
+			for i++; raw[i] != '"'; i++ {
+				if raw[i] == '\\' {
+					i++
+				}
+			}
+		case b == '{' || b == '[':
+			depth++
+		case b == '}' || b == ']':
+			if depth--; depth < 0 {
+				return i
+			}
+		case depth == 0 && separates(b):
+			return i
+		}
 	}
 }
 
