@@ -44,6 +44,19 @@ func TestARunWithLocksSplitsAndAStallIsCheckedAndMeasured(t *testing.T) {
 	}
 }
 
+func TestAddedRoundTripsDelayEveryCommitAndItsCheckpoint(t *testing.T) {
+	cfg := small(t)
+	cfg.RoundTrip, cfg.Ranges = 20*time.Millisecond, 5
+	r, err := Run(t.Context(), Scenario{acts: []act{{"steady", 1, nothing}}}, cfg, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Any commit crosses to its store and from there to a follower. A busy machine only adds to that.
+	if w := r.Windows[0]; w.Latency.P50 < 40 || w.Covered.P50 < w.Latency.P50 {
+		t.Error(r)
+	}
+}
+
 func TestOldRowsAreNoPartOfARunsHistory(t *testing.T) {
 	cfg := small(t)
 	cfg.HeldBytes = 5e6

@@ -25,6 +25,7 @@ type link struct {
 	inbox     chan func()
 	hangUps   atomic.Int32
 
+	greeted                bool // By a frame with the number zero.
 	sent, received, polled uint64
 }
 
@@ -52,6 +53,10 @@ func overEachLink(t *testing.T, test func(t *testing.T, l *link)) {
 			var wg sync.WaitGroup
 			t.Cleanup(func() { wg.Wait(); n.Close() })
 			wg.Go(func() { _ = n.Serve(t.Context()) })
+			l.until("a connection", func() bool { // Frames are lost with each one that fails.
+				l.transport.Send(1, make([]byte, 8))
+				return l.greeted
+			})
 			test(t, l)
 		})
 	}
@@ -69,7 +74,9 @@ func (l *link) decode(frame []byte) (func(), error) {
 	number := binary.BigEndian.Uint64(frame)
 	intact := bytes.Count(frame[8:], []byte{byte(number)}) == len(frame)-8
 	return func() {
-		if l.received++; number != l.received || !intact {
+		if number == 0 {
+			l.greeted = true
+		} else if l.received++; number != l.received || !intact {
 			l.t.Fatalf("frame %d arrived where %d was due, intact: %t", number, l.received, intact)
 		}
 	}, nil
@@ -163,8 +170,9 @@ func TestAMutedConnectionStillEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			overEachLink(t, func(_ *testing.T, l *link) {
 				l.mute()
+				before := l.hangUps.Load()
 				end(l)
-				l.until("the handler to return", func() bool { return l.hangUps.Load() == 1 && !l.Muted() })
+				l.until("the handler to return", func() bool { return l.hangUps.Load() > before && !l.Muted() })
 			})
 		})
 	}
