@@ -288,6 +288,10 @@ func Scenarios() []Scenario {
 			resize: func(c *Config) { c.Rate, c.Ranges, c.Local.Stores = 10, 150_000, 12 },
 			acts:   []act{{result.WarmUp, 15, nothing}, {"idle", mainWindow, nothing}}, afterwards: (*stage).noteMemoryPerReplica,
 		}, {
+			Name: "quiet", About: "100 stores with one commit a second, and then what they send and spend with no client at all",
+			resize: func(c *Config) { c.Rate, c.Ranges, c.Local.Stores = 1, 37_500, 100 },
+			acts:   []act{{result.WarmUp, warmUpSeconds, (*stage).hush}, {"quiet", mainWindow, nothing}}, afterwards: (*stage).noteRest,
+		}, {
 			Name: "store-restart", About: "a store with 10,000 replicas is killed and started", NeedsOwnCluster: true,
 			resize: func(c *Config) { c.Rate, c.Ranges, c.Local.Stores, c.Seconds = 5000, 10_000, 3, 20 },
 			acts:   disturbed(act{"restart", mainWindow, (*stage).crashStore}),

@@ -45,12 +45,22 @@ func (s *Session) WatchSelf(ctx context.Context, role string) {
 // WatchNodes records the CPU, memory and counters of the nodes that are up at
 // the start, and of any more capture nodes that are named, until the planned end.
 func (s *Session) WatchNodes(ctx context.Context, everySeconds int, moreCaptures ...string) error {
-	status, err := s.admin.Status(ctx)
+	web := rpc.HTTPClient(s.certs)
+	defer web.CloseIdleConnections()
+	meters, err := s.nodeMeters(ctx, web, moreCaptures...)
 	if err != nil {
 		return err
 	}
-	web := rpc.HTTPClient(s.certs)
-	defer web.CloseIdleConnections()
+	s.watch(ctx, everySeconds, meters)
+	return nil
+}
+
+// nodeMeters returns one for each node that is up, and for any more capture nodes that are named.
+func (s *Session) nodeMeters(ctx context.Context, web *http.Client, moreCaptures ...string) ([]*meter, error) {
+	status, err := s.admin.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var meters []*meter
 	add := func(role string, addrs ...string) {
 		for _, addr := range addrs {
@@ -70,38 +80,43 @@ func (s *Session) WatchNodes(ctx context.Context, everySeconds int, moreCaptures
 			add("capture", n.Address)
 		}
 	}
-	s.watch(ctx, everySeconds, meters)
-	return nil
+	return meters, nil
 }
 
 func (s *Session) watch(ctx context.Context, every int, meters []*meter) {
 	for end := 0; end < s.plan.Seconds+every && s.sleepUntil(ctx, end); end += every {
-		var (
-			wg     sync.WaitGroup
-			mu     sync.Mutex
-			byRole = map[string]*result.Usage{}
-		)
-		for _, m := range meters {
-			wg.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, seconds(every)*scrapeShare/100)
-				defer cancel()
-				families, err := m.read(ctx)
-				if err != nil {
-					return // It is down or paused. What it used shows when it is back.
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				if byRole[m.role] == nil {
-					byRole[m.role] = &result.Usage{Second: end - 1, Covers: every, Role: m.role, Counters: map[string]float64{}}
-				}
-				m.addTo(byRole[m.role], families)
-			})
-		}
-		wg.Wait()
-		for _, u := range byRole {
+		for _, u := range readMeters(ctx, meters, seconds(every)*scrapeShare/100) {
+			u.Second, u.Covers = end-1, every
 			s.record(func(p *result.Part) { p.Usage = append(p.Usage, *u) })
 		}
 	}
+}
+
+// readMeters returns what each role has used since the meters were last read.
+func readMeters(ctx context.Context, meters []*meter, timeout time.Duration) map[string]*result.Usage {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var (
+		wg     sync.WaitGroup
+		mu     sync.Mutex
+		byRole = map[string]*result.Usage{}
+	)
+	for _, m := range meters {
+		wg.Go(func() {
+			families, err := m.read(ctx)
+			if err != nil {
+				return // It is down or paused. What it used shows when it is back.
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if byRole[m.role] == nil {
+				byRole[m.role] = &result.Usage{Role: m.role, Counters: map[string]float64{}}
+			}
+			m.addTo(byRole[m.role], families)
+		})
+	}
+	wg.Wait()
+	return byRole
 }
 
 func (m *meter) addTo(u *result.Usage, families []*dto.MetricFamily) {
