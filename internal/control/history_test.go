@@ -26,6 +26,7 @@ func TestAHorizonAheadOfTheOracleStillRespectsTheRetention(t *testing.T) {
 	f.await(func(s *client.ClusterStatus) error {
 		for _, store := range f.stores {
 			store.Link.Reporter().SetWatermark(&pb.Watermark{Ts: uint64(ahead)})
+			store.Link.Reporter().SetStats(&pb.StoreStats{}) // The watermark goes with a report.
 		}
 		if s.Resolved < ahead {
 			return errors.New("control has not heard the watermarks")

@@ -145,7 +145,7 @@ func (n *Node) KeepBirthFresh(ctx context.Context) {
 		if n.CheckDir() == nil {
 			_ = n.Copied.renewBirth()
 		}
-		if !sleep.For(ctx, rebirthInterval) {
+		if !sleep.Aligned(ctx, rebirthInterval) {
 			return
 		}
 	}

@@ -53,7 +53,7 @@ func measureMemory() (liveBytes, otherBytes int64) {
 // Clients can multiply the heap in a tenth of a second, and a percentage alone would then allow gigabytes of garbage.
 // GOGC and GOMEMLIMIT in the environment each take precedence.
 func TuneCollector(ctx context.Context, minLimitBytes int64) {
-	for last := (tuning{}); ctx.Err() == nil; sleep.For(ctx, tuneInterval) {
+	for last := (tuning{}); ctx.Err() == nil; sleep.Aligned(ctx, tuneInterval) {
 		liveBytes, otherBytes := measureMemory()
 		next := tuningFor(liveBytes, otherBytes, minLimitBytes)
 		if next.percent != last.percent && os.Getenv("GOGC") == "" {

@@ -187,7 +187,7 @@ func (c *conn) writeWatched(p []byte) (written int, err error) {
 
 // watchOutboxes counts its own checks and not the time, so that a pause of this process blames nobody.
 func (l *connLimiter) watchOutboxes(ctx context.Context) {
-	for sleep.For(ctx, l.Stall/stallChecks) {
+	for sleep.Aligned(ctx, l.Stall/stallChecks) {
 		checks := l.checks.Add(1)
 		for _, c := range l.clients() {
 			c.outbox.releaseCollected()

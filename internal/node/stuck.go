@@ -77,7 +77,7 @@ func (d *watchdog) tick(elapsed time.Duration) (overdue string) {
 }
 
 func (n *Node) keepWatch(ctx context.Context) {
-	for last := time.Now(); sleep.For(ctx, watchdogInterval); last = time.Now() {
+	for last := time.Now(); sleep.Aligned(ctx, watchdogInterval); last = time.Now() {
 		switch overdue := n.watchdog.tick(time.Since(last)); {
 		case overdue != "" && n.Stuck() == nil:
 			err := fmt.Errorf("this node is stuck: it has waited %s for %s", n.watchdog.limit, overdue)

@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -19,13 +20,14 @@ type intake struct {
 
 	mu              sync.Mutex
 	requests, spare []*replica.Request
-	fence           timestamp.TS // The latest, or zero if the loop has taken it.
+	fence           timestamp.TS  // The latest, or zero if the loop has taken it.
+	fenceGap        time.Duration // The longest until the next.
 }
 
-func (in *intake) setFence(fence timestamp.TS) {
+func (in *intake) setFence(fence timestamp.TS, next time.Duration) {
 	in.lastFence.Store(uint64(fence))
 	in.mu.Lock()
-	in.fence = fence
+	in.fence, in.fenceGap = fence, next
 	in.mu.Unlock()
 	in.ring()
 }
@@ -43,11 +45,12 @@ func (in *intake) ring() { ring(in.bell) }
 // drain may be called only by the loop.
 func (in *intake) drain(host *replica.Host) {
 	in.mu.Lock()
-	taken, fence := in.requests, in.fence
+	taken, fence, gap := in.requests, in.fence, in.fenceGap
 	in.requests, in.fence = in.spare, 0
 	in.mu.Unlock()
 	if fence != 0 {
 		host.Fence(fence)
+		host.SetFenceGap(gap)
 	}
 	for _, req := range taken {
 		host.Submit(req)

@@ -76,6 +76,14 @@ type storeDelay struct {
 	delay time.Duration
 }
 
+// encode returns zeros for nil.
+func (d *storeDelay) encode() (store uint64, micros uint32) {
+	if d == nil {
+		return 0, 0
+	}
+	return d.store, uint32(min(d.delay, time.Hour).Microseconds())
+}
+
 // SetDelay has every request for a timestamp tell the oracle how long work waits in this store.
 func (l *Link) SetDelay(store uint64, delay time.Duration) { l.delay.Store(&storeDelay{store, delay}) }
 
@@ -88,9 +96,7 @@ type timestampStream struct {
 
 func (s timestampStream) Send(count int) error {
 	req := &pb.TimestampsRequest{Count: uint32(count)}
-	if d := s.link.delay.Load(); d != nil {
-		req.StoreId, req.DelayMicros = d.store, uint32(min(d.delay, time.Hour).Microseconds())
-	}
+	req.StoreId, req.DelayMicros = s.link.delay.Load().encode()
 	return s.stream.Send(req)
 }
 
@@ -99,11 +105,16 @@ func (s timestampStream) Recv(int) (timestamp.TS, error) {
 	if err != nil {
 		return 0, err
 	}
-	if s.control.refused.Load() {
+	return s.link.accept(s.control, reply)
+}
+
+// accept takes in what a control node has said with a timestamp, and returns that.
+func (l *Link) accept(from *control, reply *pb.TimestampsResponse) (timestamp.TS, error) {
+	if from.refused.Load() {
 		return 0, errControlRefused
 	}
-	if reply.Unchecked {
-		s.link.noteUnchecked(reply.Last)
+	if reply.GetUnchecked() {
+		l.noteUnchecked(reply.Last)
 	}
-	return timestamp.TS(reply.Last), s.link.memory.hear(&pb.Memory{ClusterId: reply.ClusterId, Timestamp: reply.Last})
+	return timestamp.TS(reply.GetLast()), l.memory.hear(&pb.Memory{ClusterId: reply.GetClusterId(), Timestamp: reply.GetLast()})
 }

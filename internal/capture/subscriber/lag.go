@@ -106,9 +106,15 @@ func (s *Subscriber) logLag(ctx context.Context) {
 	l := lagLog{log: s.cfg.Log}
 	oracle, askedAt := s.cfg.From, time.Now()
 	for sleep.For(ctx, lagCheckInterval) {
-		// Without an answer the last one will do, with the time that has passed since.
-		if ts, err := s.askOracle(ctx); err == nil {
-			oracle, askedAt = ts, time.Now()
+		// The last answer will do, with the time that has passed since, while it shows a sound checkpoint
+		// or there is no other. A new timestamp would end the stores' rest.
+		s.mu.Lock()
+		age := oracle.Add(time.Since(askedAt)).Sub(s.core.Checkpoint())
+		s.mu.Unlock()
+		if oracle == s.cfg.From || age.Abs() >= behindAfter/2 {
+			if ts, err := s.askOracle(ctx); err == nil {
+				oracle, askedAt = ts, time.Now()
+			}
 		}
 		now := time.Now()
 		s.mu.Lock()

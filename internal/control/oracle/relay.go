@@ -36,6 +36,13 @@ type relayStream struct {
 	close context.CancelFunc
 }
 
+type onlyTimeKey struct{}
+
+// OnlyTime returns a context whose requests, if they are forwarded, say that they only want to know the time.
+func OnlyTime(ctx context.Context) context.Context {
+	return context.WithValue(ctx, onlyTimeKey{}, true)
+}
+
 // reset points the relay at a holder, and frees all who wait for another.
 func (r *relay) reset(holder string) {
 	r.mu.Lock()
@@ -71,7 +78,7 @@ func (o *Oracle) forward(ctx context.Context, count uint32) (timestamp.TS, error
 		streamCtx, s.close = context.WithCancel(streamCtx)
 	}
 	stop := context.AfterFunc(ctx, s.close)
-	ts, err := o.exchange(streamCtx, &s, holder, count)
+	ts, err := o.exchange(streamCtx, &s, holder, &pb.TimestampsRequest{Count: count, Forwarded: true, OnlyTime: ctx.Value(onlyTimeKey{}) != nil})
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -83,7 +90,7 @@ func (o *Oracle) forward(ctx context.Context, count uint32) (timestamp.TS, error
 	return ts, err
 }
 
-func (o *Oracle) exchange(ctx context.Context, s *relayStream, holder string, count uint32) (timestamp.TS, error) {
+func (o *Oracle) exchange(ctx context.Context, s *relayStream, holder string, req *pb.TimestampsRequest) (timestamp.TS, error) {
 	if s.Control_TimestampsClient == nil {
 		conn, err := o.cfg.Dial(holder)
 		if err != nil {
@@ -93,7 +100,7 @@ func (o *Oracle) exchange(ctx context.Context, s *relayStream, holder string, co
 			return 0, err
 		}
 	}
-	if err := s.Send(&pb.TimestampsRequest{Count: count, Forwarded: true}); err != nil {
+	if err := s.Send(req); err != nil {
 		return 0, err
 	}
 	reply, err := s.Recv()

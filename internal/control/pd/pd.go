@@ -52,6 +52,8 @@ type Config struct {
 	Live    *live.State
 	Roster  func() *pb.RosterRecord
 	Horizon func() timestamp.TS
+	// Demand is told of each batch of timestamps that a client has been given.
+	Demand func(count int)
 	// Timeline returns the current one, as far as the node knows.
 	Timeline func() uint64
 	// Commit returns the protocol that writers are to use.
@@ -222,6 +224,7 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 			// Clients look for these words to know that they should ask who leads.
 			return status.Error(codes.Unavailable, fmt.Sprint("not leader: ", err))
 		}
+		s.Demand(int(req.Count))
 		ts := &pdpb.Timestamp{Physical: int64(last >> timestamp.LogicalBits), Logical: int64(last.Logical())}
 		if err := stream.Send(&pdpb.TsoResponse{Header: header, Count: req.Count, Timestamp: ts}); err != nil {
 			return err

@@ -47,6 +47,7 @@ func shedAtRandom(seed uint64) shedding {
 // timestamp has been shed, so are all the later ones of its millisecond.
 func (c *control) clientTimestamp() timestamp.TS {
 	w, ts := c.w, c.timestamp()
+	w.beats.demand(ts)
 	whim := w.whims != nil && !w.healed && w.whims.IntN(20) == 0
 	if !ts.Shed() && (whim || c.limiter.Admit(1, w.now) == 0) {
 		c.last = ts - ts.Logical() + timestamp.ShedFrom

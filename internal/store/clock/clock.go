@@ -19,6 +19,8 @@ type Clock struct {
 	// OwnFence is the latest fence that this store has taken, and Fences counts them.
 	OwnFence timestamp.TS
 	Fences   uint64
+	// FenceGap is the longest that the next fence should take to follow the latest.
+	FenceGap time.Duration
 	// HighestFence is the highest that the store has heard of, from anyone. Every frame passes it on,
 	// so the votes that elect a leader bring it any fence that its predecessors had confirmed.
 	HighestFence timestamp.TS

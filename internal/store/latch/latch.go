@@ -100,3 +100,9 @@ func (t *Table[T]) Expire(now time.Duration, wake func(T)) {
 		}
 	}
 }
+
+// Awaited reports whether any request waits for a latch.
+func (t *Table[T]) Awaited(id ID) bool { return len(t.byLatch[id]) > 0 }
+
+// AnyWaiting reports whether any request waits.
+func (t *Table[T]) AnyWaiting() bool { return len(t.byLatch) > 0 }

@@ -3,15 +3,9 @@ package peers
 import (
 	"slices"
 	"time"
-
-	"github.com/rangefeed/rangefeed/internal/store/support"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
-	// probeInterval keeps liveness going when no fences come.
-	probeInterval = 100 * time.Millisecond
 	// A peer's followers campaign after a silence of MinSuspectAfter plus twice the longest
 	// that it has lately come back from, but of SuspectAfter at the most. So a steady peer
 	// is missed soon, and one that has just stalled is given time.
@@ -47,49 +41,11 @@ func (s *Set) MayLead(replica uint64) bool {
 	return s.Local(replica) || s.Alive(replica) && !s.Of(replica).OutOfReach
 }
 
-// HasEchoed reports whether a replica's store has read all that we had sent it before a round
-// of probes began. A store that is not probed is taken to have.
-func (s *Set) HasEchoed(replica, round uint64) bool {
-	if s.Local(replica) {
-		return true
-	}
-	p := s.Of(replica)
-	return !p.Active || p.Echoed.Round >= round
-}
-
-// NextRound returns the first round of probes that will follow all that has been queued so far.
-func (s *Set) NextRound() uint64 { return s.Probe.Round + 1 }
-
-// ProbeFence begins a round of probes for a new fence.
-func (s *Set) ProbeFence(fence timestamp.TS) {
-	s.Probe = support.Probe{Round: s.NextRound(), Fence: fence}
-	s.probeAll()
-}
-
-// ProbeVoters asks a range's other voters to echo the next round at once.
-func (s *Set) ProbeVoters(desc *pb.Range) {
-	s.roundWanted = true
-	for _, id := range desc.Voters {
-		if !s.Local(id) {
-			s.Of(id).out.urgent = true
-		}
-	}
-}
-
-func (s *Set) probeAll() {
-	s.roundWanted, s.probedAll, s.probeAt = true, s.NextRound(), s.clock.Now+probeInterval
-	for _, p := range s.all {
-		p.out.urgent = p.out.urgent || p.Active
-	}
-}
-
 // Watch must be called at every tick. It probes if that is due, and then
 // visits each peer, saying whether it has been silent for long enough to be suspected.
 func (s *Set) Watch(visit func(p *Peer, silent bool)) {
 	now := s.clock.Now
-	if now >= s.probeAt {
-		s.probeAll()
-	}
+	s.probeIfDue()
 	forget := now >= s.forgetSilencesAt
 	if forget {
 		s.forgetSilencesAt = now + SilenceMemory

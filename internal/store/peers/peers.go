@@ -32,6 +32,7 @@ type Peer struct {
 	// Fence is the latest that it has taken itself.
 	Fence timestamp.TS
 
+	debt
 	out      outbox
 	full     bool // Its disk, as of its latest frame.
 	echoes   echoTimer
@@ -78,7 +79,7 @@ type Set struct {
 	all   []*Peer // In order of store.
 
 	roundWanted               bool
-	probedAll                 uint64 // The last round that asked every peer for an echo.
+	fenceDue                  time.Duration // When the next is, or 0 if fences come too often for a rest between them.
 	probeAt, forgetSilencesAt time.Duration
 	usualEcho                 time.Duration // The longest that the quicker peers have lately taken.
 }

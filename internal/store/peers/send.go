@@ -56,6 +56,7 @@ func (s *Set) sendFrame(p *Peer, endOfTurn bool) {
 		header.Echo = support.Probe{}
 	}
 	s.Frames++
+	p.sentRound = s.Probe.Round
 	s.cfg.Send(p.Store, p.out.seal(&header))
 	p.out.due, p.out.urgent = !endOfTurn, !endOfTurn && header.Urgent
 }

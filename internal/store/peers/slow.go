@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/store/clock"
+	"github.com/rangefeed/rangefeed/internal/store/support"
 )
 
 // The checkpoint follows the worst leader, and a store that stutters or is behind a slow link
@@ -35,7 +36,7 @@ func (p *Peer) LongestEcho() time.Duration { return p.echoes.longest.get() }
 
 // An echoTimer times one probe of a peer after another.
 type echoTimer struct {
-	round uint64
+	probe support.Probe
 	// waited is for this probe so far, and scored is how much of that the slow score has.
 	waited, scored time.Duration
 	// These are of the waits that have ended. shortest is since the last period of SilenceMemory began.
@@ -83,14 +84,14 @@ func (s *Set) ofQuickerPeers(of func(*Peer) time.Duration) time.Duration {
 func (s *Set) TimeEchoes(elapsed time.Duration) {
 	for _, p := range s.all {
 		t := &p.echoes
-		if p.Echoed.Round >= t.round {
+		if p.answered(t.probe) {
 			t.end()
 		}
 		if p.Suspected { // An outage is not slowness, and has cost the peer its leaders already.
 			t.score = max(t.score-t.scored, 0)
 		}
-		if p.Echoed.Round >= t.round || p.Suspected || !p.Active {
-			t.round, t.waited, t.scored = s.probedAll, 0, 0
+		if p.answered(t.probe) || p.Suspected || !p.Active {
+			t.probe, t.waited, t.scored = p.owed, 0, 0
 		} else {
 			t.waited += elapsed
 		}

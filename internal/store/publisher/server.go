@@ -21,7 +21,8 @@ const (
 	maxStreams = 256
 	// framesInFlight lie between the loop and a stream's goroutine.
 	framesInFlight = 4
-	heartbeatEvery = 150 * time.Millisecond
+	// heartbeatAfter is the longest that a stream is silent. A resting store's watermarks come sooner.
+	heartbeatAfter = 300 * time.Millisecond
 	// eagerEvery is the least time between two frames that have no other reason to go.
 	eagerEvery = 2 * time.Millisecond
 )
@@ -233,11 +234,11 @@ func (s *Server) receive(ctx context.Context, rpc pb.Publisher_StreamServer, st 
 // to come from the loop, a subscriber would take a busy store for a dead connection,
 // and subscribe to all its ranges again.
 func (s *Server) send(ctx context.Context, rpc pb.Publisher_StreamServer, st *stream) error {
-	heartbeat := time.NewTicker(heartbeatEvery)
+	heartbeat := time.NewTimer(heartbeatAfter)
 	defer heartbeat.Stop()
 	var sequence uint64
 	var flushing atomic.Bool
-	for quiet := true; ; {
+	for ; ; heartbeat.Reset(heartbeatAfter) {
 		var frame *pb.StreamFrame
 		select {
 		case <-ctx.Done():
@@ -245,15 +246,10 @@ func (s *Server) send(ctx context.Context, rpc pb.Publisher_StreamServer, st *st
 		case <-s.closed:
 			return status.Error(codes.Unavailable, "the store has stopped")
 		case frame = <-st.frames:
-			quiet = false
 			if st.blocked.Swap(false) {
 				s.wake()
 			}
 		case <-heartbeat.C:
-			if !quiet {
-				quiet = true
-				continue
-			}
 			frame = &pb.StreamFrame{}
 			// Changes may be waiting for a watermark that does not come.
 			if flushing.CompareAndSwap(false, true) {

@@ -56,7 +56,7 @@ func (rep *replication) sendBacklog(p *peers.Peer) {
 		return
 	}
 	budget := 0
-	if p.Echoed.Round >= b.sentIn {
+	if p.HasEchoed(b.sentIn) {
 		budget, b.sentIn = rep.limits.CatchUpBytes, rep.peers.NextRound()
 	}
 	b.ranges = slices.DeleteFunc(b.ranges, func(r *replica) bool {

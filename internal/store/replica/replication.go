@@ -94,7 +94,7 @@ func (rep *replication) sendAppend(r *replica, m *raftpb.Message) {
 func (rep *replication) probeFollower(r *replica, id uint64) {
 	f := r.leader.follower(id)
 	f.told, f.inBacklog = 0, false
-	if f.bulkyRound != 0 && rep.peers.Of(id).Echoed.Round < f.bulkyRound {
+	if f.bulkyRound != 0 && !rep.peers.Of(id).HasEchoed(f.bulkyRound) {
 		rep.replicas.replicating.add(r) // A later tick probes it, if those entries have not done.
 		return
 	}

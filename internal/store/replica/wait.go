@@ -26,6 +26,11 @@ func (sch *scheduler) wakeForFence() {
 	}
 }
 
+// awaitsFence reports whether a request or a reply waits for a higher fence.
+func (sch *scheduler) awaitsFence() bool {
+	return sch.latches.Awaited(nextFence) || len(sch.ahead.replies) > 0
+}
+
 // overdue notes that req has to wait, and reports whether it has waited long enough.
 func (sch *scheduler) overdue(req *Request) bool {
 	if !req.waited {
@@ -43,12 +48,15 @@ func (sch *scheduler) awaitLatch(req *Request, id latch.ID) {
 }
 
 // awaitTick waits for a latch that nobody ever takes, until the next tick.
-func (sch *scheduler) awaitTick(req *Request) {
+func (sch *scheduler) awaitTick(req *Request) { sch.awaitTickOr(req, latch.ID{}) }
+
+// awaitTickOr waits for a latch, but only until the next tick.
+func (sch *scheduler) awaitTickOr(req *Request, id latch.ID) {
 	if sch.overdue(req) {
 		req.Done(nil, ErrBusy)
 		return
 	}
-	sch.latches.Wait(req, latch.ID{}, sch.clock.Now+1)
+	sch.latches.Wait(req, id, sch.clock.Now+1)
 }
 
 // awaitLock does what a command asked for. One that still asks when it is impatient has
@@ -85,7 +93,7 @@ func (sch *scheduler) awaitFence(req *Request) {
 		req.Done(nil, &FutureError{TS: req.Command.Latest, Now: sch.clock.HighestFence})
 		return
 	}
-	sch.awaitTick(req)
+	sch.awaitTickOr(req, nextFence)
 }
 
 // confirmed reports whether r's leader is known to have led at some time after req came.

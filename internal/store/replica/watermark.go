@@ -38,16 +38,27 @@ func (wm *watermarks) setClusterSize(stores int) {
 // resolve yields a watermark as soon as it can rise by a step, whether it was a quorum or a
 // lock that held it. Failing that, it yields one when the next fence comes.
 func (wm *watermarks) resolve() {
-	fence := wm.parts.Limit(wm.clock.OwnFence)
-	fresh := fence > wm.peers.Probe.Fence
-	if fresh && wm.watermarkOwed || wm.resolver.CanRise(wm.peers.Probe, wm.watermarkStep) {
-		wm.watermarkOwed = false
-		wm.observer.Watermark(wm.resolver.Advance(wm.peers.Probe, wm.pusher.Age()))
-	}
-	if fresh {
+	if fence := wm.parts.Limit(wm.clock.OwnFence); fence > wm.peers.Probe.Fence {
+		if wm.watermarkOwed {
+			wm.yield()
+		}
 		wm.watermarkOwed = true
 		wm.peers.ProbeFence(fence)
 	}
+	// The peers may have vouched for a fence before it came here.
+	if wm.resolver.CanRise(wm.peers.Probe, wm.watermarkStep) || wm.resolver.CanCatchUp(wm.peers.Probe) {
+		wm.yield()
+	}
+}
+
+func (wm *watermarks) yield() {
+	wm.watermarkOwed = false
+	wm.observer.Watermark(wm.resolver.Advance(wm.peers.Probe, wm.pusher.Age()))
+}
+
+// awaitsFence reports whether the watermark may be held by something that only later fences can pass, such as a lock that has to age.
+func (wm *watermarks) awaitsFence() bool {
+	return wm.resolver.AnyHeld() || wm.peers.Probe.Fence < wm.clock.OwnFence
 }
 
 // takeOverLocks follows a leader's coming by locks that it did not propose itself.

@@ -123,6 +123,11 @@ func (rs *Resolver) Watch(r *Range) {
 	}
 }
 
+// AnyHeld reports whether any range has locks, is frozen or lacks a quorum. One that has only been split or elected needs no new fence.
+func (rs *Resolver) AnyHeld() bool {
+	return slices.ContainsFunc(rs.watched, func(r *Range) bool { return r.group != nil && r.heldBelow(timestamp.Max-1) })
+}
+
 // Resolved returns how far r is resolved.
 func (rs *Resolver) Resolved(r *Range) timestamp.TS {
 	if r.watched {
@@ -138,10 +143,11 @@ func (rs *Resolver) Extend(r *Range, floor timestamp.TS) {
 }
 
 // CanRise reports whether nothing but a laggard keeps the watermark from rising by more than
-// step. It says so only once for each step.
+// step, or to the fence, after which no other may come for a while. It says so only once for each step.
 func (rs *Resolver) CanRise(own support.Probe, step time.Duration) bool {
-	goal := max(rs.watermark, rs.announced).Add(step) + 1
-	can := own.Fence >= goal &&
+	reached := max(rs.watermark, rs.announced)
+	goal := min(reached.Add(step)+1, own.Fence)
+	can := goal > reached &&
 		!slices.ContainsFunc(rs.groups, func(g *group) bool {
 			return !g.stuck && len(g.members) > 0 && g.quorum.Confirmed(own).Fence < goal
 		}) &&
@@ -150,6 +156,13 @@ func (rs *Resolver) CanRise(own support.Probe, step time.Duration) bool {
 		rs.announced = goal
 	}
 	return can
+}
+
+// CanCatchUp reports whether a range that is behind the watermark, such as one that has just been elected, can reach it now.
+func (rs *Resolver) CanCatchUp(own support.Probe) bool {
+	return slices.ContainsFunc(rs.watched, func(r *Range) bool {
+		return r.resolved < rs.watermark && r.group != nil && !r.heldBelow(rs.watermark) && r.group.quorum.Confirmed(own).Fence >= rs.watermark
+	})
 }
 
 // heldBelow reports whether anything but its quorum's next echo keeps r from ts.

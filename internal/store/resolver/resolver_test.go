@@ -53,7 +53,7 @@ func (s *store) round() *pb.Watermark {
 	s.probe = support.Probe{Round: s.probe.Round + 1, Fence: s.probe.Fence.Add(interval)}
 	for i := range s.links {
 		if !s.silent[i] {
-			s.links[i].Echoed = s.probe
+			s.links[i].Vouched = s.probe.Fence
 		}
 	}
 	return s.Advance(s.probe, s.pushAge)
@@ -132,7 +132,7 @@ func TestWatermarksPromiseNoMoreThanANaiveTwinAndLittleLess(t *testing.T) {
 			}
 			w := s.round()
 			for _, x := range twins {
-				limit := s.links[x.peer].Echoed.Fence
+				limit := s.links[x.peer].Vouched
 				for _, h := range x.Locks.Holders() {
 					limit = min(limit, h.MinCommit()-1)
 				}
@@ -177,7 +177,7 @@ func TestOnlyRangesInTroubleAreVisitedAndEachIsNamedWithItsCause(t *testing.T) {
 	if s.CanRise(s.probe, 0) {
 		t.Error("the watermark can rise before any peer has echoed the next fence")
 	}
-	s.links[0].Echoed = s.probe
+	s.links[0].Vouched = s.probe.Fence
 	if !s.CanRise(s.probe, 0) {
 		t.Error("the next watermark waits for the laggards")
 	}
@@ -212,7 +212,7 @@ func TestHundredsOfRangesWithoutAQuorumAreLeftOutAFewAtATimeAndTheOthersGoOn(t *
 		if w = s.round(); len(w.Laggards) > before+MaxNewLaggards {
 			t.Fatalf("the laggards went from %d to %d", before, len(w.Laggards))
 		}
-		if len(w.Laggards) < stuck && timestamp.TS(w.Ts) > s.links[1].Echoed.Fence {
+		if len(w.Laggards) < stuck && timestamp.TS(w.Ts) > s.links[1].Vouched {
 			t.Fatal("the watermark passed ranges that it has not left out")
 		}
 	}

@@ -67,6 +67,7 @@ func TestAnEchoVouchesOnlyForGrantsThatStoodAfterItsProbe(t *testing.T) {
 				toVoter = append(toVoter, leader.frame())
 			case op < 16:
 				h := voter.frame()
+				h.HighestFence = now // It has taken one of its own.
 				if h.Regrant != 0 && granted {
 					unsent = append(unsent, true)
 				}
@@ -94,8 +95,8 @@ func TestAnEchoVouchesOnlyForGrantsThatStoodAfterItsProbe(t *testing.T) {
 				leader, believed = start(1, 2, leader.self.Incarnation+1, 0), false
 			}
 			if believed && leader.Echoed.Round > 0 {
-				if confirmations++; leader.Echoed.Fence > lastStood && !granted {
-					t.Fatalf("seed %d: at %d the probe of %d is confirmed, by a grant that ended at %d", seed, now, leader.Echoed.Fence, lastStood)
+				if confirmations++; max(leader.Echoed.Fence, leader.Vouched) > lastStood && !granted {
+					t.Fatalf("seed %d: at %d the probe of %d is confirmed, by a grant that ended at %d", seed, now, leader.Vouched, lastStood)
 				}
 				if leader.Echoed.Round > leader.probe.Round {
 					t.Fatalf("seed %d: an earlier process's probe is confirmed", seed)
@@ -121,6 +122,20 @@ func TestAfterALostFrameNothingIsConfirmedUntilEveryGrantHasBeenSentAgain(t *tes
 	}
 	if h := b.frame(); h.Regrant == 0 || !a.hear(h).Echoed || a.Echoed != a.probe {
 		t.Fatalf("%+v confirmed only %+v", h, a.Echoed)
+	}
+}
+
+func TestAFrameVouchesForItsSendersFenceUnlessItEchoesNothing(t *testing.T) {
+	a, b := introduced()
+	h := b.frame()
+	h.HighestFence, h.Echo = 7, Probe{} // As in the middle of a turn, when a withdrawal may be yet to come.
+	if a.hear(h); a.Vouched != 0 {
+		t.Fatalf("a frame without an echo vouched for %d", a.Vouched)
+	}
+	h = b.frame()
+	h.HighestFence = 7
+	if news := a.hear(h); !news.Echoed || a.Vouched != 7 {
+		t.Fatalf("a fence that was never probed: %+v, and %d is vouched for", news, a.Vouched)
 	}
 }
 
@@ -186,7 +201,7 @@ func TestAQuorumIsConfirmedAsFarAsEachMajorityHasEchoed(t *testing.T) {
 	majority := func(needs int, echoes ...uint64) Majority {
 		var links []*Link
 		for i, round := range echoes {
-			links = append(links, &Link{Store: uint64(i), Echoed: Probe{Round: round}})
+			links = append(links, &Link{Store: uint64(i), Echoed: Probe{Round: round}, Vouched: timestamp.TS(round)})
 		}
 		return NewMajority(links, needs)
 	}
@@ -201,6 +216,10 @@ func TestAQuorumIsConfirmedAsFarAsEachMajorityHasEchoed(t *testing.T) {
 	} {
 		if got := c.quorum.Confirmed(Probe{Round: own}).Round; got != c.want {
 			t.Errorf("quorum %d is confirmed to %d, want %d", i, got, c.want)
+		}
+		const ownFence = 6
+		if got := c.quorum.Confirmed(Probe{Fence: ownFence}).Fence; uint64(got) != min(c.want, ownFence) {
+			t.Errorf("quorum %d is confirmed to the fence %d, want %d", i, got, min(c.want, ownFence))
 		}
 	}
 }
