@@ -125,7 +125,7 @@ func TestAfterALostFrameNothingIsConfirmedUntilEveryGrantHasBeenSentAgain(t *tes
 	}
 }
 
-func TestAFrameVouchesForItsSendersFenceUnlessItEchoesNothing(t *testing.T) {
+func TestAFrameVouchesForItsSendersFenceUnlessItsGrantsAreInDoubt(t *testing.T) {
 	a, b := introduced()
 	h := b.frame()
 	h.HighestFence, h.Echo = 7, Probe{} // As in the middle of a turn, when a withdrawal may be yet to come.
@@ -136,6 +136,12 @@ func TestAFrameVouchesForItsSendersFenceUnlessItEchoesNothing(t *testing.T) {
 	h.HighestFence = 7
 	if news := a.hear(h); !news.Echoed || a.Vouched != 7 {
 		t.Fatalf("a fence that was never probed: %+v, and %d is vouched for", news, a.Vouched)
+	}
+	b.frame() // Lost.
+	h = b.frame()
+	h.HighestFence = 8
+	if a.hear(h); a.Vouched != 7 {
+		t.Fatalf("a frame after a gap vouched for %d", a.Vouched)
 	}
 }
 
