@@ -70,3 +70,28 @@ The node's other periodic chores wake at multiples of one interval, and the wate
 - **The cluster did not rest.** Capture's check of its lag and the web page's clock each took timestamps, and so did `bench`, twenty times a second. The first now asks only when the checkpoint looks late, and control's own requests say that they only want the time.
 - **A watermark came a whole beat late** when all peers had vouched before the store's own fence arrived, since no further input ended a turn. A new leader's range also waited for the next beat.
 - **One first commit in fifty took over 60 ms** in the simulation. We blamed locks that [go ahead of the fence](calm-lag.md), and turning that off changed nothing. Its timestamp was just over 250 ms past the last fence, so it waited for a tick, which a resting store did not get. It now waits for the fence.
+
+## On 32 cores
+
+These are single runs on a machine that ran nothing else, of `e011a5a1` with and without this change. The first has `bench --scenario quiet --racks 13 --rate 8000 --duration 15s`.
+The old build's run of it lost 29 core-seconds to the host and was overloaded, so its lag is worse than [in earlier runs](../docs/performance.md), which had about 300 ms.
+
+| 100 stores and 37,500 ranges | Before | After |
+|---|---|---|
+| Seconds to split and scatter | 47 | 28 |
+| Committed of 8,000 a second | 7,298 | all |
+| Lag p50 / p99, ms | 631 / 1,512 | 122 / 207 |
+| At rest: cores for each store | 0.099 | 0.023 |
+| … its frames a second | 486 | 64 |
+| … the whole machine's TCP segments a second, for each store | 1,108 | 284 |
+| … cores for control / for capture | 1.65 / 0.33 | 0.57 / 0.08 |
+
+| `bench --scenario rack-loss --duration 10s`: lag p99, ms | Before | After |
+|---|---|---|
+| Calm | 67 | 56 |
+| The rack falls silent | 419 | 371 |
+| It returns | 144 | 235 |
+
+**400 stores still did not get their 150,000 ranges.** They were ready in 3 s, but had only 30,000 ranges after 280 s, with the machine nine tenths busy and some steps refused for 20 s.
+We found two causes, and removed both afterwards. Every split and election hurried a beat, so the cluster never rested. And control listed all stores, under a lock, to check each step against the permits, which was a fifth of its time.
+A third remains: a scatter moves every four ranges separately, and by way of other copysets, so each store meets hundreds of others.
