@@ -58,6 +58,8 @@ type Client struct {
 	heard sync.Map
 	// largeRows has a token for each answer of Rows that may be a large value, until that has been passed on.
 	largeRows chan struct{}
+	// sweepCalls has a token for each answer of Sweep that is awaited, or has not been passed on.
+	sweepCalls chan struct{}
 }
 
 // Keys selects the keys in both Set and Partition. The zero value is all of them.
@@ -81,7 +83,7 @@ func New(cfg Config) *Client {
 		view, _ := cfg.Directory.View()
 		return view.StoreAddresses()
 	}
-	c := &Client{cfg: cfg, routes: newRoutes(cfg.Directory), largeRows: make(chan struct{}, maxLargeRows)}
+	c := &Client{cfg: cfg, routes: newRoutes(cfg.Directory), largeRows: make(chan struct{}, maxLargeRows), sweepCalls: make(chan struct{}, maxSweepCalls)}
 	c.conns = rpc.NewPool(func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 		present := members()
 		for known := range c.heard.Range {

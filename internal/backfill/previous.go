@@ -43,7 +43,17 @@ func (e *UnansweredError) Unwrap() error { return e.Err }
 // changes must be above the horizon. If there are several and their values
 // exceed Config.PreviousBytes, it returns ErrTooLarge.
 func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
-	l := &lookup{Client: c, changes: changes, values: make([][]byte, len(changes))}
+	return c.previous(ctx, changes, nil)
+}
+
+// Originals is Previous for changes above at, with nil in place of the values that were written after at.
+// So it gives a key's value as of at for its first change since then, even if at is below the horizon.
+func (c *Client) Originals(ctx context.Context, changes []change.Record, at timestamp.TS) ([][]byte, error) {
+	return c.previous(ctx, changes, new(uint64(at)))
+}
+
+func (c *Client) previous(ctx context.Context, changes []change.Record, writtenBy *uint64) ([][]byte, error) {
+	l := &lookup{Client: c, writtenBy: writtenBy, changes: changes, values: make([][]byte, len(changes))}
 	for i := range changes {
 		l.later = append(l.later, i)
 	}
@@ -79,9 +89,10 @@ func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byt
 // A lookup is one call of Previous. Its ints are indexes of changes.
 type lookup struct {
 	*Client
-	changes []change.Record
-	values  [][]byte
-	bytes   atomic.Int64 // Of values.
+	writtenBy *uint64
+	changes   []change.Record
+	values    [][]byte
+	bytes     atomic.Int64 // Of values.
 	// timedOut says that a store was silent in the last round.
 	timedOut atomic.Bool
 
@@ -105,7 +116,7 @@ func (l *lookup) route(ctx context.Context) (map[uint64][]int, error) {
 
 func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round int) error {
 	for len(share) > 0 {
-		req, oldest := &pb.PreviousRequest{}, timestamp.Max
+		req, oldest := &pb.PreviousRequest{WrittenBy: l.writtenBy}, timestamp.Max
 		for _, i := range share[:min(len(share), maxKeysPerCall)] {
 			r := l.changes[i]
 			req.Keys, req.Timestamps, oldest = append(req.Keys, r.Key()), append(req.Timestamps, uint64(r.TS())), min(oldest, r.TS())
@@ -121,7 +132,7 @@ func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round 
 			l.timedOut.Store(true)
 		}
 		outcomes := resp.GetOutcomes()
-		if n := len(outcomes); err != nil || n == 0 || n > len(req.GetKeys()) || n != len(resp.GetValues()) {
+		if n := len(outcomes); err != nil || n == 0 || n > len(req.GetKeys()) || n != len(resp.GetValues()) || resp.GetWrittenBy() != (l.writtenBy != nil) {
 			outcomes = make([]pb.PreviousResponse_Outcome, len(share))
 		}
 		for n, outcome := range outcomes {

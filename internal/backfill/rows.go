@@ -36,15 +36,18 @@ func (e *StoppedError) Unwrap() error { return e.Err }
 type lane struct {
 	*Client
 	query
-	rest    span.Span
-	answers chan answer
-	turn    chan struct{} // Closed once all rows before rest have been given out.
-	err     error         // Set before answers is closed.
+	callBytes int
+	rest      span.Span
+	large     bool // The next answer may be large.
+	answers   chan answer
+	turn      chan struct{} // Closed once all rows before rest have been given out.
+	err       error         // Set before answers is closed.
 }
 
 type answer struct {
 	rows    change.Block
-	release func() // Gives up its token, if it has one.
+	covers  span.Span // A start of the lane's rest, which has no other rows.
+	release func()    // Gives up its token, if it has one.
 }
 
 // Rows gives emit every key that has a value as of at, in key order, as puts
@@ -64,7 +67,7 @@ func (c *Client) Rows(ctx context.Context, keys Keys, at timestamp.TS, emit func
 	var lanes []*lane
 	for routes := slices.Concat(found...); len(routes)+len(lanes) > 0; lanes = lanes[1:] {
 		for ; len(routes) > 0 && len(lanes) < rangesAhead; routes = routes[1:] {
-			l := &lane{Client: c, query: q, rest: routes[0].Span, answers: make(chan answer), turn: make(chan struct{})}
+			l := &lane{Client: c, query: q, callBytes: c.cfg.CallBytes, rest: routes[0].Span, answers: make(chan answer), turn: make(chan struct{})}
 			lanes = append(lanes, l)
 			wg.Go(func() {
 				defer close(l.answers)
@@ -87,19 +90,49 @@ func (c *Client) Rows(ctx context.Context, keys Keys, at timestamp.TS, emit func
 }
 
 func (l *lane) read(ctx context.Context) error {
-	for retries, failures, large := 0, 0, false; ; {
+	for {
+		a, err := l.next(ctx)
+		if err != nil {
+			return err
+		}
+		if len(a.rows) == 0 {
+			a.release()
+		} else {
+			select {
+			case l.answers <- a:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if l.pass(a) {
+			return nil
+		}
+	}
+}
+
+// pass moves the lane beyond an answer, and reports whether that was its last.
+func (l *lane) pass(a answer) (finished bool) {
+	if finished = span.CompareEnds(a.covers.End, l.rest.End) >= 0; !finished {
+		l.rest.Start = a.covers.End
+	}
+	return finished
+}
+
+// next asks for the first rows of the lane's rest, until a store has answered.
+func (l *lane) next(ctx context.Context) (answer, error) {
+	for retries, failures := 0, 0; ; {
 		found, err := l.routes.find(ctx, []span.Span{l.rest})
 		if err != nil {
-			return err
+			return answer{}, err
 		}
 		first := found[0][0]
-		release, err := l.makeRoom(ctx, large)
+		release, err := l.makeRoom(ctx)
 		if err != nil {
-			return err
+			return answer{}, err
 		}
-		resp, err := l.call(ctx, first.Target, l.query, []*pb.HistoryPart{{Start: first.Span.Start, End: first.Span.End}}, failures, l.cfg.CallBytes)
+		resp, err := l.call(ctx, first.Target, l.query, []*pb.HistoryPart{{Start: first.Span.Start, End: first.Span.End}}, failures, l.callBytes)
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
-			return &timestamp.TooOldError{TS: l.from, Horizon: horizon}
+			return answer{}, &timestamp.TooOldError{TS: l.until, Horizon: horizon}
 		}
 		if err != nil || len(resp.GetElsewhere()) > 0 || len(resp.GetUnresolved()) > 0 && retries >= doubtAfterRetries {
 			l.routes.forget(first.Span)
@@ -115,34 +148,20 @@ func (l *lane) read(ctx context.Context) error {
 				wait = backOff
 			}
 			if err := wait(ctx, retries); err != nil {
-				return err
+				return answer{}, err
 			}
 			retries++
 			continue
 		}
-		if resp.GetWithheld() {
+		if l.large = resp.GetWithheld() || len(resp.GetChanges()) > largeFactor*l.callBytes; resp.GetWithheld() {
 			release()
-			large = true
 			continue
 		}
-		retries, failures, large = 0, 0, len(resp.GetChanges()) > largeFactor*l.cfg.CallBytes
-		if len(resp.GetChanges()) == 0 {
-			release()
-		} else {
-			select {
-			case l.answers <- answer{resp.GetChanges(), release}:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		a := answer{resp.GetChanges(), first.Span, release}
+		if unread := resp.GetUnread(); len(unread) > 0 {
+			a.covers.End = unread[0].GetStart()
 		}
-		switch unread := resp.GetUnread(); {
-		case len(unread) > 0:
-			l.rest.Start = unread[0].GetStart()
-		case span.CompareEnds(first.Span.End, l.rest.End) < 0:
-			l.rest.Start = first.Span.End
-		default:
-			return nil
-		}
+		return a, nil
 	}
 }
 
@@ -156,9 +175,8 @@ func (l *lane) hasTurn() bool {
 }
 
 // makeRoom prepares the next call. If its answer may be large, it waits for the lane's turn and for a token.
-// That is given up by release, or when ctx ends, so a reader that stalls keeps none.
-func (l *lane) makeRoom(ctx context.Context, large bool) (release func(), err error) {
-	if l.withholdAbove = largeFactor * l.cfg.CallBytes; !large {
+func (l *lane) makeRoom(ctx context.Context) (release func(), err error) {
+	if l.withholdAbove = largeFactor * l.callBytes; !l.large {
 		return func() {}, nil
 	}
 	l.withholdAbove = 0
@@ -167,12 +185,17 @@ func (l *lane) makeRoom(ctx context.Context, large bool) (release func(), err er
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	return takeToken(ctx, l.largeRows)
+}
+
+// takeToken waits for a token. That is given up by release, or when ctx ends, so a reader that stalls keeps none.
+func takeToken(ctx context.Context, tokens chan struct{}) (release func(), err error) {
 	select {
-	case l.largeRows <- struct{}{}:
+	case tokens <- struct{}{}:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	giveBack := sync.OnceFunc(func() { <-l.largeRows })
+	giveBack := sync.OnceFunc(func() { <-tokens })
 	stop := context.AfterFunc(ctx, giveBack)
 	return func() { stop(); giveBack() }, nil
 }

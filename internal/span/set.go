@@ -21,6 +21,16 @@ type Set struct {
 // Only returns the set of the keys in sp.
 func Only(sp Span) Set { return Set{}.Intersect(sp) }
 
+// Union returns the set of the keys in spans. It reports false unless they ascend, and are neither empty nor overlapping.
+func Union(spans ...Span) (Set, bool) {
+	for i, sp := range spans {
+		if sp.Empty() || i > 0 && spans[i-1].EndsAfter(sp.Start) {
+			return Set{listed: true}, false
+		}
+	}
+	return Set{listed: true, spans: slices.Clone(spans)}, true
+}
+
 // Prefixes returns the set of the keys that begin with any of the prefixes. It
 // has one span for each of [Outermost].
 func Prefixes(prefixes ...[]byte) Set {
@@ -80,7 +90,7 @@ func (s Set) Intersect(sp Span) Set {
 
 // Without returns the keys of the set that are in none of holes. Those must ascend, and be neither empty nor overlapping.
 func (s Set) Without(holes ...Span) Set {
-	out := Set{listed: true}
+	out := Set{listed: true, spans: make([]Span, 0, len(s.Spans())+len(holes))}
 	for _, rest := range s.Spans() {
 		for len(holes) > 0 && !holes[0].EndsAfter(rest.Start) {
 			holes = holes[1:]

@@ -119,6 +119,9 @@ const (
 	HistoryRequest_KIND_KEPT_SUM HistoryRequest_Kind = 4
 	// KIND_CHANGES of the same.
 	HistoryRequest_KIND_KEPT_CHANGES HistoryRequest_Kind = 5
+	// KIND_ROWS of the keys that have no change above from and at or below until, as
+	// rows at from. Only until need be at or above the horizon.
+	HistoryRequest_KIND_UNCHANGED_ROWS HistoryRequest_Kind = 6
 )
 
 // Enum value maps for HistoryRequest_Kind.
@@ -130,14 +133,16 @@ var (
 		3: "KIND_ROWS",
 		4: "KIND_KEPT_SUM",
 		5: "KIND_KEPT_CHANGES",
+		6: "KIND_UNCHANGED_ROWS",
 	}
 	HistoryRequest_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":  0,
-		"KIND_CHANGES":      1,
-		"KIND_SUM":          2,
-		"KIND_ROWS":         3,
-		"KIND_KEPT_SUM":     4,
-		"KIND_KEPT_CHANGES": 5,
+		"KIND_UNSPECIFIED":    0,
+		"KIND_CHANGES":        1,
+		"KIND_SUM":            2,
+		"KIND_ROWS":           3,
+		"KIND_KEPT_SUM":       4,
+		"KIND_KEPT_CHANGES":   5,
+		"KIND_UNCHANGED_ROWS": 6,
 	}
 )
 
@@ -1090,8 +1095,10 @@ type PreviousRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *StreamTarget          `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// Of committed changes, pairwise.
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Timestamps    []uint64 `protobuf:"varint,3,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	Keys       [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Timestamps []uint64 `protobuf:"varint,3,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	// If set, a value that was written after this counts as absent.
+	WrittenBy     *uint64 `protobuf:"varint,4,opt,name=written_by,json=writtenBy,proto3,oneof" json:"written_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,13 +1154,22 @@ func (x *PreviousRequest) GetTimestamps() []uint64 {
 	return nil
 }
 
+func (x *PreviousRequest) GetWrittenBy() uint64 {
+	if x != nil && x.WrittenBy != nil {
+		return *x.WrittenBy
+	}
+	return 0
+}
+
 type PreviousResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the first keys of the request, pairwise. The rest were over the budget.
 	Outcomes []PreviousResponse_Outcome `protobuf:"varint,1,rep,packed,name=outcomes,proto3,enum=rangefeed.v1.PreviousResponse_Outcome" json:"outcomes,omitempty"`
 	Values   [][]byte                   `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
 	// If set, the request reaches below this horizon and nothing was read.
-	Horizon       uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The request had written_by. A store too old to know that field leaves this unset.
+	WrittenBy     bool `protobuf:"varint,4,opt,name=written_by,json=writtenBy,proto3" json:"written_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1223,13 @@ func (x *PreviousResponse) GetHorizon() uint64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *PreviousResponse) GetWrittenBy() bool {
+	if x != nil {
+		return x.WrittenBy
+	}
+	return false
 }
 
 var File_stream_proto protoreflect.FileDescriptor
@@ -1278,7 +1301,7 @@ const file_stream_proto_rawDesc = "" +
 	"\vHistoryPart\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"\xcf\x03\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\xe9\x03\n" +
 	"\x0eHistoryRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.rangefeed.v1.HistoryRequest.KindR\x04kind\x12/\n" +
@@ -1290,14 +1313,15 @@ const file_stream_proto_rawDesc = "" +
 	"partitions\x18\a \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
 	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\x12%\n" +
-	"\x0ewithhold_above\x18F \x01(\rR\rwithholdAbove\"u\n" +
+	"\x0ewithhold_above\x18F \x01(\rR\rwithholdAbove\"\x8e\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x01\x12\f\n" +
 	"\bKIND_SUM\x10\x02\x12\r\n" +
 	"\tKIND_ROWS\x10\x03\x12\x11\n" +
 	"\rKIND_KEPT_SUM\x10\x04\x12\x15\n" +
-	"\x11KIND_KEPT_CHANGES\x10\x05\"\xb6\x02\n" +
+	"\x11KIND_KEPT_CHANGES\x10\x05\x12\x17\n" +
+	"\x13KIND_UNCHANGED_ROWS\x10\x06\"\xb6\x02\n" +
 	"\x0fHistoryResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x16\n" +
@@ -1308,17 +1332,22 @@ const file_stream_proto_rawDesc = "" +
 	"unresolved\x127\n" +
 	"\telsewhere\x18\x06 \x03(\v2\x19.rangefeed.v1.HistoryPartR\telsewhere\x12\x18\n" +
 	"\ahorizon\x18\a \x01(\x04R\ahorizon\x12\x1a\n" +
-	"\bwithheld\x18F \x01(\bR\bwithheld\"y\n" +
+	"\bwithheld\x18F \x01(\bR\bwithheld\"\xac\x01\n" +
 	"\x0fPreviousRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1e\n" +
 	"\n" +
 	"timestamps\x18\x03 \x03(\x04R\n" +
-	"timestamps\"\xd3\x01\n" +
+	"timestamps\x12\"\n" +
+	"\n" +
+	"written_by\x18\x04 \x01(\x04H\x00R\twrittenBy\x88\x01\x01B\r\n" +
+	"\v_written_by\"\xf2\x01\n" +
 	"\x10PreviousResponse\x12B\n" +
 	"\boutcomes\x18\x01 \x03(\x0e2&.rangefeed.v1.PreviousResponse.OutcomeR\boutcomes\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x18\n" +
-	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"I\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12\x1d\n" +
+	"\n" +
+	"written_by\x18\x04 \x01(\bR\twrittenBy\"I\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_ABSENT\x10\x01\x12\x11\n" +
@@ -1402,6 +1431,7 @@ func file_stream_proto_init() {
 		return
 	}
 	file_range_proto_init()
+	file_stream_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

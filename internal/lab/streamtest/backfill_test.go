@@ -77,6 +77,40 @@ func (n *network) checkReads(c *backfill.Client, sh shard, from, until timestamp
 	if !bytes.Equal(sorted, want.changes) || !bytes.Equal(rows, want.rows) || sum != want.sum || !samePrevious {
 		n.t.Fatalf("%v in (%d, %d]:\n got %x\nwant %x", sh, from, until, answers{sorted, rows, sum, previous}, want)
 	}
+	n.checkSweep(c, sh, records, from, until)
+}
+
+// checkSweep requires that a sweep at until, and the originals of the changes up to there, are together the rows as of from.
+func (n *network) checkSweep(c *backfill.Client, sh shard, changes []change.Record, from, until timestamp.TS) {
+	n.t.Helper()
+	var rows, sorted change.Block
+	// It is stopped after every third swath, and resumed with what was left.
+	left, stop := span.Only(sh.span), errors.New("stopped")
+	for swaths := 0; !left.Empty(); {
+		err := c.Sweep(n.ctx, backfill.Keys{Set: left, Partition: sh.partition}, from, until, func(s backfill.Swath) error {
+			rows, left = append(rows, slices.Concat(s.Rows...)...), s.Left
+			if swaths++; swaths%3 == 0 {
+				return stop
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, stop) {
+			n.t.Fatal(err)
+		}
+	}
+	originals, err := c.Originals(n.ctx, changes, from)
+	for i, value := range originals {
+		if value != nil {
+			rows = rows.Append(change.Change{TS: from, Key: changes[i].Key(), Value: value})
+		}
+	}
+	for _, r := range slices.SortedFunc(rows.Records(), change.Compare) {
+		sorted = sorted.AppendRecord(r)
+	}
+	var want change.Block
+	if n.do(func() { want = n.answers(sh, from, from).rows }); err != nil || !bytes.Equal(sorted, want) {
+		n.t.Fatalf("%v as of %d, read at %d: %v\n got %x\nwant %x", sh, from, until, err, sorted, want)
+	}
 }
 
 func TestReadsOfHistoryAreExactThroughChurnAStaleDirectoryAndLostAnswers(t *testing.T) {

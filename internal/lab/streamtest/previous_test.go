@@ -90,7 +90,7 @@ func (r *rig) beginLookups() (begun []heldLookup) {
 }
 
 func (l heldLookup) finish() {
-	l.Run()
+	l.Run(nil)
 	l.core.FinishLookup(l.Lookup)
 }
 

@@ -119,7 +119,10 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 		return nil, status.Errorf(codes.InvalidArgument, "unknown kind of read %d", kind)
 	}
 	r := &read{budget: s.cfg.Budget, req: req, resp: &pb.HistoryResponse{}, from: timestamp.TS(req.GetFrom()), until: timestamp.TS(req.GetUntil())}
-	if kind == pb.HistoryRequest_KIND_ROWS {
+	if r.rowsAt = r.until; kind == pb.HistoryRequest_KIND_UNCHANGED_ROWS {
+		r.rowsAt = r.from
+	}
+	if r.rows() {
 		r.from = r.until
 	}
 	if err := s.step(ctx, req.GetTarget(), s.cfg.Budget.Gentle, func() { r.plan(s.ranges) }, r.run); err != nil {
@@ -137,6 +140,7 @@ type read struct {
 	req         *pb.HistoryRequest
 	resp        *pb.HistoryResponse
 	from, until timestamp.TS
+	rowsAt      timestamp.TS
 	ready       []scan.Part // Led, resolved, and not known to be empty.
 	beyond      []*pb.HistoryPart
 }
@@ -153,7 +157,7 @@ func (r *read) plan(ranges Ranges) {
 				}
 				if led.Resolved < r.until {
 					r.resp.Unresolved = append(r.resp.Unresolved, encode(part))
-				} else if led.LastWrite > r.from || r.req.GetKind() == pb.HistoryRequest_KIND_ROWS {
+				} else if led.LastWrite > r.from || r.rows() {
 					r.ready = append(r.ready, part)
 				}
 				finished = bytes.Equal(part.Span.End, rest.Span.End)
@@ -187,7 +191,7 @@ func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 		allowance *= sumCallFactor
 	}
 	lanes := min(len(r.ready), maxLanes)
-	if r.req.GetKind() == pb.HistoryRequest_KIND_ROWS {
+	if r.rows() {
 		lanes = 1 // Rows are wanted in order, with no gap.
 	}
 	outcomes := make([]outcome, len(r.ready))
@@ -226,6 +230,10 @@ func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 	return nil
 }
 
+func (r *read) rows() bool {
+	return r.req.GetKind() == pb.HistoryRequest_KIND_ROWS || r.req.GetKind() == pb.HistoryRequest_KIND_UNCHANGED_ROWS
+}
+
 func (r *read) sums() bool {
 	return r.req.GetKind() == pb.HistoryRequest_KIND_SUM || r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM
 }
@@ -254,8 +262,8 @@ func (r *read) readPart(step *scan.Step, part scan.Part) (o outcome) {
 			o.sum.Add(record)
 		}
 	}
-	if r.req.GetKind() == pb.HistoryRequest_KIND_ROWS {
-		o.rest, o.done, o.err = step.Rows(part.Span, r.until, visit)
+	if r.rows() {
+		o.rest, o.done, o.err = step.Rows(part.Span, r.rowsAt, r.until, visit)
 	} else {
 		o.rest, o.done, o.err = step.Changes(part, r.from, r.until, visit)
 	}

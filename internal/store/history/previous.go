@@ -2,16 +2,15 @@ package history
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
-	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/scan"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -23,7 +22,7 @@ import (
 // lookup may have to wait for the disk.
 const (
 	recentAge        = 10 * time.Second
-	maxRecentLookups = 4
+	maxRecentLookups = 8
 )
 
 func (s *Server) admitRecent(ctx context.Context, step func()) error {
@@ -57,10 +56,17 @@ func (s *Server) Previous(ctx context.Context, req *pb.PreviousRequest) (*pb.Pre
 			homes[i] = last
 		}
 	}
-	resp := &pb.PreviousResponse{}
-	oldest, admit := timestamp.TS(slices.Min(stamps)), s.cfg.Budget.Gentle
+	resp, writtenBy := &pb.PreviousResponse{WrittenBy: req.WrittenBy != nil}, timestamp.Max
+	if resp.WrittenBy {
+		writtenBy = timestamp.TS(req.GetWrittenBy())
+	}
+	changes := make([]change.Change, len(keys))
+	for i, key := range keys {
+		changes[i] = change.Change{Key: key, TS: timestamp.TS(stamps[i])}
+	}
+	oldest, admit, lanes := timestamp.TS(slices.Min(stamps)), s.cfg.Budget.Gentle, s.cfg.Budget.Old
 	if time.Since(oldest.Time()) < recentAge {
-		admit = s.admitRecent
+		admit, lanes = s.admitRecent, s.cfg.Budget.Live
 	}
 	err := s.step(ctx, req.GetTarget(), admit, plan, func(view engine.Reader, horizon timestamp.TS) error {
 		// Collection keeps each key's last version at or below the horizon, so the
@@ -69,31 +75,21 @@ func (s *Server) Previous(ctx context.Context, req *pb.PreviousRequest) (*pb.Pre
 			resp.Horizon = uint64(horizon)
 			return nil
 		}
-		versions := mvcc.NewGetter(view)
-		for i, size := 0, 0; i < len(keys) && size < maxCallBytes; i++ {
-			outcome, value, err := previous(versions, homes[i], keys[i], timestamp.TS(stamps[i]))
-			if err != nil {
-				return errors.Join(err, versions.Close())
-			}
-			resp.Outcomes, resp.Values = append(resp.Outcomes, outcome), append(resp.Values, value)
-			size += len(value)
+		found, err := lanes.Previous(view, changes, writtenBy, maxCallBytes)
+		for i, old := range found {
+			resp.Outcomes, resp.Values = append(resp.Outcomes, outcomeOf(old, homes[i], changes[i].TS)), append(resp.Values, old.Value)
 		}
-		return versions.Close()
+		return err
 	})
 	return resp, err
 }
 
-func previous(versions mvcc.Getter, home *scan.Range, key []byte, ts timestamp.TS) (pb.PreviousResponse_Outcome, []byte, error) {
-	if home == nil {
-		return pb.PreviousResponse_OUTCOME_UNSPECIFIED, nil, nil
-	}
-	// The change may be here already, while a lock keeps the range unresolved.
-	value, applied, err := versions.Replaced(key, ts)
+func outcomeOf(old scan.Replaced, home *scan.Range, ts timestamp.TS) pb.PreviousResponse_Outcome {
 	switch {
-	case err != nil || !applied && home.Resolved < ts-1:
-		return pb.PreviousResponse_OUTCOME_UNSPECIFIED, nil, err
-	case value == nil:
-		return pb.PreviousResponse_OUTCOME_ABSENT, nil, nil
+	case home == nil, !old.Applied && home.Resolved < ts-1: // The change may be here already, while a lock keeps the range unresolved.
+		return pb.PreviousResponse_OUTCOME_UNSPECIFIED
+	case old.Value == nil:
+		return pb.PreviousResponse_OUTCOME_ABSENT
 	}
-	return pb.PreviousResponse_OUTCOME_FOUND, value, nil
+	return pb.PreviousResponse_OUTCOME_FOUND
 }

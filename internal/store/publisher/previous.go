@@ -5,13 +5,13 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
-	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/store/scan"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
 	// Several lookups run at once, because each may have to wait for the disk.
-	maxLookups = 4
+	maxLookups = 8
 	// Opening an iterator costs several seeks. So commits wait for the next watermark,
 	// unless minLookupBytes of their keys have gathered before that.
 	minLookupBytes, maxLookupBytes = 2 << 10, 32 << 10
@@ -70,17 +70,22 @@ func (c *Core) NextLookup() *Lookup {
 
 // Run reads the values. It leaves out those that it cannot read, so that the error
 // is met by the call that asks for them next, which has someone to tell.
-func (l *Lookup) Run() {
+func (l *Lookup) Run(lanes *scan.Lanes) {
 	defer l.view.Close()
-	versions := mvcc.NewGetter(l.view)
-	defer versions.Close()
-	for l.rest = l.commits; len(l.rest) > 0 && len(l.values) < l.maxBytes; {
-		var commit change.Record
-		commit, l.rest = l.rest.Cut()
+	var commits []change.Change
+	for r := range l.commits.Records() {
+		commits = append(commits, r.Change())
+	}
+	found, err := lanes.Previous(l.view, commits, timestamp.Max, l.maxBytes)
+	if err != nil {
+		return
+	}
+	l.rest = l.commits
+	for i, old := range found {
+		_, l.rest = l.rest.Cut()
 		// Since the commit, its replica may have been removed, or its predecessor collected.
-		value, changed, err := versions.Replaced(commit.Key(), commit.TS())
-		if err == nil && changed && commit.TS() > l.horizon {
-			l.values = l.values.Append(change.Change{TS: commit.TS(), Key: commit.Key(), Value: value, Delete: value == nil})
+		if c := commits[i]; old.Applied && c.TS > l.horizon {
+			l.values = l.values.Append(change.Change{TS: c.TS, Key: c.Key, Value: old.Value, Delete: old.Value == nil})
 		}
 	}
 }

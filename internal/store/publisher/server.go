@@ -149,7 +149,7 @@ func (s *Server) Flush() {
 	}
 	for l := s.core.NextLookup(); l != nil; l = s.core.NextLookup() {
 		s.scans.Go(func() {
-			l.Run()
+			l.Run(s.cfg.Budget.Live)
 			s.post(func() { s.core.FinishLookup(l) })
 		})
 	}

@@ -6,77 +6,120 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
-// A Budget limits how many steps a store runs at once.
+const (
+	// maxGentleSteps may wait for the disk at once.
+	maxGentleSteps = 8
+	// A rest below minRest is too short for a timer, and is carried over. One step is owed at most maxRest.
+	minRest, maxRest = 2 * time.Millisecond, 200 * time.Millisecond
+	// The lanes that lookups may add to their own: those for recent changes, and the others.
+	maxLiveLanes, maxGentleLanes = 64, 32
+)
+
+// A Budget limits what reads of history take from a store.
 //
-// Catch-ups hold the checkpoint back, so they may use every slot, and one is
-// theirs alone. Other reads rest for as long as they worked.
+// Catch-ups hold the checkpoint back, so they have slots of their own and never rest. Other reads are gentle.
+// Their time on a core is rationed, and apart from that, how many of them may wait for the disk at once.
+// So a slow disk does not make them rest.
 type Budget struct {
-	slots chan struct{}
-	// gentle holds a token for each slot that other reads may use. Its value is
-	// the rest still owed, which is too short for a timer.
-	gentle chan time.Duration
-	// extra is the rest, in nanoseconds, that is owed for steps which used several cores.
-	extra atomic.Int64
+	// Live is for the previous values of recent changes, whose number the rate of writes bounds.
+	Live *Lanes
+	// Old is for other lookups, within a gentle step.
+	Old *Lanes
+
+	urgent, gentle chan struct{}
+	// turnstile is held by the gentle step that is next to begin.
+	turnstile chan struct{}
+	// price is how many nanoseconds pay for one on a core.
+	price int64
+	// usual is about what a gentle step costs, in nanoseconds on a core. Each pays that in
+	// advance, so that steps overlap only while they wait, and never take all cores at once.
+	usual atomic.Int64
+
+	mu        sync.Mutex
+	paidUntil time.Time // When the work so far will have been paid for.
 }
 
 // NewBudget returns a budget that suits this machine: at most half of one core
-// for other reads if it has fewer than four, and one core otherwise.
+// for gentle reads if it has fewer than four, and one core otherwise.
 func NewBudget() *Budget {
-	slots := 2
+	slots, price := 2, int64(2)
 	if runtime.GOMAXPROCS(0) >= 4 {
-		slots = 3
+		slots, price = 3, 1
 	}
-	b := &Budget{slots: make(chan struct{}, slots), gentle: make(chan time.Duration, slots-1)}
-	for range slots - 1 {
-		b.gentle <- 0
-	}
+	b := &Budget{urgent: make(chan struct{}, slots), gentle: make(chan struct{}, maxGentleSteps), turnstile: make(chan struct{}, 1), price: price}
+	b.Live = &Lanes{slots: make(chan struct{}, maxLiveLanes), run: func(lane func()) { lane() }}
+	b.Old = &Lanes{slots: make(chan struct{}, maxGentleLanes), run: b.metered}
 	return b
 }
 
 // Urgent runs a step of a catch-up.
 func (b *Budget) Urgent(step func()) {
-	b.slots <- struct{}{}
-	defer func() { <-b.slots }()
+	b.urgent <- struct{}{}
+	defer func() { <-b.urgent }()
 	step()
 }
 
 // Gentle runs a step of any other read, unless ctx ends first.
 func (b *Budget) Gentle(ctx context.Context, step func()) error {
-	var owed time.Duration
 	select {
-	case owed = <-b.gentle:
+	case b.gentle <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	b.Urgent(func() {
-		began := time.Now()
-		step()
-		owed += time.Since(began) + time.Duration(b.extra.Swap(0))
-	})
-	const minRest, maxRest = 2 * time.Millisecond, 200 * time.Millisecond
-	if owed < minRest {
-		b.gentle <- owed
-	} else {
-		time.AfterFunc(min(owed, maxRest), func() { b.gentle <- 0 })
+	defer func() { <-b.gentle }()
+	b.turnstile <- struct{}{}
+	for rest := b.owed(); rest >= minRest && sleep.For(ctx, rest); {
+		rest = b.owed()
 	}
+	if ctx.Err() != nil {
+		<-b.turnstile
+		return ctx.Err()
+	}
+	began, advance := time.Now(), time.Duration(b.usual.Load())
+	b.charge(began, advance)
+	<-b.turnstile
+
+	excess := work(step) - advance
+	b.charge(began, excess)
+	b.usual.Store(int64(advance + excess/4))
 	return nil
 }
 
-// Together runs part of a gentle step on several goroutines, so that they wait for the disk at the same time.
-// If they work at the same time too, the rest is that much longer, and the step gets no more of the cores.
-func (b *Budget) Together(lanes int, lane func()) {
-	if lanes == 1 {
-		lane()
-		return
+func (b *Budget) owed() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Until(b.paidUntil)
+}
+
+// charge books work that began at some time, or gives back an advance. Idle time before then earns nothing.
+func (b *Budget) charge(began time.Time, worked time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.paidUntil.Before(began) {
+		b.paidUntil = began
 	}
-	var wg sync.WaitGroup
-	var worked atomic.Int64
+	b.paidUntil = b.paidUntil.Add(min(time.Duration(int64(worked)*b.price), worked.Abs()+maxRest))
+}
+
+func (b *Budget) metered(lane func()) {
 	began := time.Now()
-	for range lanes {
-		wg.Go(func() { worked.Add(int64(work(lane))) })
+	b.charge(began, work(lane))
+}
+
+// Together runs part of a gentle step on several goroutines, so that they wait for the disk at the same time.
+// Their work is paid for like the step's own.
+func (b *Budget) Together(lanes int, lane func()) {
+	var others sync.WaitGroup
+	for i := range lanes {
+		if i == lanes-1 {
+			lane()
+		} else {
+			others.Go(func() { b.metered(lane) })
+		}
 	}
-	wg.Wait()
-	b.extra.Add(2 * max(worked.Load()-int64(time.Since(began)), 0))
+	others.Wait()
 }

@@ -1,27 +1,46 @@
 package scan
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-func TestLanesThatWorkAtOnceAreOwedForTheirCores(t *testing.T) {
-	b := NewBudget()
-	if b.Together(8, func() { time.Sleep(50 * time.Millisecond) }); b.extra.Load() != 0 {
-		t.Errorf("lanes that only waited owe %s", time.Duration(b.extra.Load()))
-	}
-	var worked atomic.Int64
-	began := time.Now()
-	b.Together(8, func() {
-		worked.Add(int64(work(func() {
-			for start := time.Now(); time.Since(start) < 20*time.Millisecond; {
+// The clock is simulated, so only rests take time, while the work is real.
+func TestAllLanesOfAStepAreOwedForTheirCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := NewBudget(), time.Now()
+		var worked atomic.Int64
+		spin := func() {
+			own, last := time.Duration(0), coreTime()
+			for ; own < 5*time.Millisecond; own = coreTime() - last {
 				continue
 			}
-		})))
+			worked.Add(int64(min(own, maxRest)))
+		}
+		for _, step := range []func(){func() { b.Together(8, spin) }, func() {}} {
+			if err := b.Gentle(t.Context(), step); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if rested, owed := time.Since(began), time.Duration(b.price*worked.Load()); rested < owed-minRest {
+			t.Errorf("the next step began after %s, and %s were owed", rested, owed)
+		}
 	})
-	// A step rests for as long as it took, and for the extra. It may work for half of the whole.
-	if whole := 2*time.Since(began) + time.Duration(b.extra.Load()); 2*time.Duration(worked.Load()) > whole {
-		t.Errorf("the lanes worked for %s of %s", time.Duration(worked.Load()), whole)
-	}
+}
+
+func TestStepsThatWaitForTheDiskOverlapAndOweNoRestForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rounds, wait = 5, time.Minute
+		b, began := NewBudget(), time.Now()
+		var steps sync.WaitGroup
+		for range rounds * maxGentleSteps {
+			steps.Go(func() { _ = b.Gentle(t.Context(), func() { b.Together(8, func() { time.Sleep(wait) }) }) })
+		}
+		if steps.Wait(); time.Since(began).Truncate(wait) != rounds*wait {
+			t.Errorf("%d rounds of steps that each wait for %s took %s", rounds, wait, time.Since(began))
+		}
+	})
 }
