@@ -44,6 +44,9 @@ type Checkpoint struct {
 	// differs from one checkpoint to the next. Save it with TS, and pass it
 	// as Options.History.
 	History string
+	// Partial says that rows of a rolling snapshot may still follow, so a copy of the data is not yet whole. The checkpoint
+	// may be acknowledged. But to resume from it without skipping those rows, save [Reader.History] in place of History.
+	Partial bool
 }
 
 // A Heartbeat follows each second without a checkpoint. It promises nothing.
@@ -76,6 +79,12 @@ type Progress struct {
 	After []byte
 	// RangesDone of Ranges have been read. Both shift as ranges split and merge.
 	RangesDone, Ranges uint64
+
+	// Resume is set in a rolling snapshot, in place of After. It is for Options.SnapshotResume.
+	Resume string
+	// Rows is about how many a rolling snapshot has had, over all its connections, and Fraction estimates the part of it that is done.
+	Rows     uint64
+	Fraction float64
 }
 
 // A Batch is the next part of the feed. Any field may be empty, and they are in
@@ -84,7 +93,7 @@ type Batch struct {
 	// Rows are rows of a snapshot.
 	Rows     Block
 	Progress *Progress
-	// History comes with Rows. Save it with them, to resume the snapshot with.
+	// History comes with Rows, or with the Progress of a rolling snapshot. Save it with them, to resume the snapshot with.
 	History string
 	// Changes may end in mid-transaction, unless a Checkpoint follows.
 	Changes Block
@@ -166,10 +175,10 @@ func decodeBatch(m *message) (Batch, error) {
 		return Batch{}, broken("%d changes came with %d previous values", count(b.Changes), count(b.Before))
 	}
 	if p := m.GetProgress(); p != nil {
-		b.Progress = &Progress{After: p.GetAfter(), RangesDone: p.GetRangesDone(), Ranges: p.GetRanges()}
+		b.Progress = &Progress{After: p.GetAfter(), RangesDone: p.GetRangesDone(), Ranges: p.GetRanges(), Resume: p.GetResume(), Rows: p.GetRows(), Fraction: p.GetFraction()}
 	}
 	if c := m.GetCheckpoint(); c != nil {
-		b.Checkpoint = &Checkpoint{TS: Timestamp(c.GetTs()), Sum: c.GetSum().Decode(), History: c.GetHistory()}
+		b.Checkpoint = &Checkpoint{TS: Timestamp(c.GetTs()), Sum: c.GetSum().Decode(), History: c.GetHistory(), Partial: c.GetPartial()}
 	}
 	if m.GetHeartbeat() != nil {
 		h := m.GetHeartbeat().GetHeldBy()

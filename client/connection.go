@@ -34,7 +34,7 @@ type connection struct {
 }
 
 func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, relay *relay, silence time.Duration, slowLink bool) (*connection, error) {
-	conn := &connection{client: c, relay: relay, keys: req.GetKeys(), snapshot: req.GetSnapshot(), silence: silence, slowLink: slowLink}
+	conn := &connection{client: c, relay: relay, keys: req.GetKeys(), snapshot: req.GetSnapshotOnly(), silence: silence, slowLink: slowLink}
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	if err := conn.open(req); err != nil {
 		conn.close()
@@ -49,7 +49,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 		return err
 	}
 	if conn.snapshot {
-		// Rows come from the stores, so one node reads them for all shards.
+		// Rows come from the stores, so one node reads them for all shards. In a rolling snapshot it merges the changes too.
 		nodes, whole = nodes[:1], true
 	}
 	req = proto.CloneOf(req)

@@ -54,7 +54,8 @@ func (r *Reader) Changes(ctx context.Context) iter.Seq2[Change, error] {
 }
 
 // Transactions yields whole transactions in commit order, each held in memory.
-// A snapshot's rows come first, some at a time. [Reader.Checkpoint] follows
+// A snapshot's rows come some at a time, as if they were transactions.
+// [Reader.Checkpoint] follows
 // behind. The Reader is closed when the loop ends.
 func (r *Reader) Transactions(ctx context.Context) iter.Seq2[Transaction, error] {
 	return func(yield func(Transaction, error) bool) {
@@ -65,21 +66,29 @@ func (r *Reader) Transactions(ctx context.Context) iter.Seq2[Transaction, error]
 		defer r.abandon()
 		var open Transaction
 		items(ctx, r, func(b Batch, yield func(Transaction) bool) bool {
-			finish := func() bool {
-				done := open
-				open = Transaction{}
+			finish := func(t *Transaction) bool {
+				done := *t
+				*t = Transaction{}
 				for _, c := range done.Changes {
 					r.place.give(c)
 				}
 				return len(done.Changes) == 0 || yield(done)
 			}
+			// A rolling snapshot's rows may arrive amid a transaction, and then go before it.
+			var rows Transaction
+			for c := range (Batch{Rows: b.Rows}).All() {
+				rows.TS, rows.Changes = c.TS, append(rows.Changes, c)
+			}
+			if b.Rows = nil; !finish(&rows) {
+				return false
+			}
 			for c := range b.All() {
-				if c.TS != open.TS && !finish() {
+				if c.TS != open.TS && !finish(&open) {
 					return false
 				}
 				open.TS, open.Changes = c.TS, append(open.Changes, c)
 			}
-			return b.Checkpoint == nil && len(b.Rows) == 0 || finish()
+			return b.Checkpoint == nil || finish(&open)
 		})(yield)
 	}
 }

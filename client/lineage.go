@@ -24,6 +24,8 @@ type lineage struct {
 	// During a snapshot, every row at or below after has been handed out.
 	inSnapshot bool
 	after      []byte
+	// A rolling snapshot has roll instead, and the node leaves out the rows that it has had.
+	roll roll
 
 	// In commit order: the timestamp and key of the last change handed out, and
 	// whether the connection has yet to get past it.
@@ -59,8 +61,17 @@ func (l *lineage) accept(b Batch) (Batch, error) {
 	if l.inSnapshot {
 		return b, l.acceptRows(b)
 	}
-	if len(b.Rows) > 0 {
+	if len(b.Rows) > 0 && !l.roll.active {
 		return Batch{}, broken("rows arrived outside a snapshot")
+	}
+	if l.roll.active {
+		l.history = cmp.Or(b.History, l.history)
+		l.roll.giveAll(b.Rows)
+		l.roll.pass(b)
+		if c := b.Checkpoint; !l.roll.active && c.TS == l.resume && c.Count == 0 && len(b.Changes) == 0 {
+			l.history = c.History // Like any snapshot, it may end where the feed began.
+			return b, nil
+		}
 	}
 	fresh, err := l.acceptChanges(b.run())
 	if err != nil {

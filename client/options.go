@@ -99,6 +99,13 @@ type Options struct {
 	// SnapshotAfter resumes a snapshot that an earlier process began: only the
 	// rows above this key are read. It needs that snapshot's From.
 	SnapshotAfter []byte
+	// Rolling is Snapshot for large data, and implies it. It gives the same rows and changes, but reads from all stores at
+	// once, and does not wait with the changes, so From need not be kept from collection until the last row. Rows come in no
+	// order, each before any change of its key. The first checkpoint that is not [Checkpoint.Partial] follows the last row.
+	Rolling bool
+	// SnapshotResume resumes a rolling snapshot from the last [Progress.Resume], with the last checkpoint as From and the
+	// last row since that progress as SnapshotAfter. [Reader.History] has all of that, and is simpler to save.
+	SnapshotResume string
 	// Consumer names the reader. A name that does not exist is created at the
 	// feed's starting point, and resumes from there until its first [Client.Ack].
 	// See [Reader.NewConsumer]. A name belongs to the Keys of its first feed, and
@@ -122,17 +129,19 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 		return nil, err
 	}
 	req := &pb.FeedRequest{
-		Version:       pb.FeedVersion,
-		Keys:          keys,
-		KeyOrder:      o.Order == KeyOrder,
-		Before:        o.Before,
-		Snapshot:      o.Snapshot,
-		SnapshotAfter: o.SnapshotAfter,
-		SnapshotOnly:  o.Snapshot,
-		Consumer:      o.Consumer,
-		Sink:          o.Sink,
-		History:       o.History,
-		AcceptLoss:    o.AcceptLoss,
+		Version:        pb.FeedVersion,
+		Keys:           keys,
+		KeyOrder:       o.Order == KeyOrder,
+		Before:         o.Before,
+		Snapshot:       o.Snapshot && !o.Rolling,
+		Rolling:        o.Rolling,
+		SnapshotResume: o.SnapshotResume,
+		SnapshotAfter:  o.SnapshotAfter,
+		SnapshotOnly:   o.Snapshot || o.Rolling,
+		Consumer:       o.Consumer,
+		Sink:           o.Sink,
+		History:        o.History,
+		AcceptLoss:     o.AcceptLoss,
 	}
 	if o.From != nil {
 		req.From = new(uint64(*o.From))

@@ -32,6 +32,8 @@ type place struct {
 	history string // Of tally.checkpoint.
 	tally   tally
 
+	// roll follows the rest in a history, after a second placeSeparator.
+	roll       roll
 	inSnapshot bool
 	// key is that of the last row, or in commit order of the last change, which is at ts.
 	key []byte
@@ -49,7 +51,21 @@ func startingPlace(o Options) (*place, error) {
 		tally: tally{keyOrder: o.Order == KeyOrder}, inSnapshot: o.Snapshot, key: slices.Clone(o.SnapshotAfter),
 	}
 	history, beyond, amid := strings.Cut(o.History, placeSeparator)
-	if p.history = history; !amid {
+	beyond, rolled, amidRoll := strings.Cut(beyond, placeSeparator)
+	if p.history = history; amidRoll {
+		var err error
+		if p.roll, err = parseRoll(rolled); err != nil || o.From == nil {
+			return nil, errDamagedPlace
+		}
+		o.Snapshot, amid = false, beyond != ""
+	} else if o.Rolling {
+		// The caller has asked for rows, so it needs every change that follows them too.
+		p.roll, amid = roll{true, o.SnapshotResume, p.key}, false
+	}
+	if p.roll.active {
+		p.inSnapshot, p.key = false, nil
+	}
+	if !amid {
 		return p, nil
 	}
 	b, err := base64.RawURLEncoding.DecodeString(beyond)
@@ -87,6 +103,14 @@ var errDamagedPlace = &RefusedError{Message: "the history is not one that a Read
 
 // String returns the history from which a Reader goes on at exactly this place.
 func (p *place) String() string {
+	if p.roll.active {
+		return p.history + placeSeparator + p.beyond() + placeSeparator + p.roll.String()
+	}
+	return strings.TrimSuffix(p.history+placeSeparator+p.beyond(), placeSeparator)
+}
+
+// beyond encodes what has been given since the checkpoint, if anything.
+func (p *place) beyond() string {
 	b := binary.BigEndian.AppendUint64([]byte{0}, p.keys)
 	switch {
 	case p.inSnapshot:
@@ -104,16 +128,16 @@ func (p *place) String() string {
 		}
 		b = append(b, p.key...)
 	default:
-		return p.history
+		return ""
 	}
-	return p.history + placeSeparator + base64.RawURLEncoding.EncodeToString(b)
+	return base64.RawURLEncoding.EncodeToString(b)
 }
 
 // lineage returns one that drops what the caller has had already.
 func (p *place) lineage() *lineage {
 	l := newLineage(p.tally.checkpoint, Options{History: p.history})
-	l.tally, l.inSnapshot = p.tally, p.inSnapshot
-	l.tally.early = slices.Clone(l.tally.early)
+	l.tally, l.inSnapshot, l.roll = p.tally, p.inSnapshot, p.roll
+	l.tally.early, l.roll.row = slices.Clone(l.tally.early), slices.Clone(l.roll.row)
 	if p.inSnapshot {
 		l.after = slices.Clone(p.key)
 	} else if p.tally.sum.Count > 0 {
@@ -128,6 +152,10 @@ func (p *place) begin(b Batch) { p.history = cmp.Or(b.History, p.history) }
 
 // give notes one row or change.
 func (p *place) give(c Change) {
+	if c.Row && p.roll.active {
+		p.roll.row = append(p.roll.row[:0], c.Key...)
+		return
+	}
 	p.ts, p.key = c.TS, append(p.key[:0], c.Key...)
 	if !c.Row {
 		_ = p.tally.add(mark{c.TS, c.Sum().Digest}) // The lineage has checked it.
@@ -136,8 +164,10 @@ func (p *place) give(c Change) {
 
 // giveAll notes all of a batch's rows and changes. In commit order the lineage has summed them already.
 func (p *place) giveAll(b Batch) {
-	for r := range b.Rows.Records() {
-		p.key = append(p.key[:0], r.Key()...)
+	if p.roll.giveAll(b.Rows); p.inSnapshot {
+		for r := range b.Rows.Records() {
+			p.key = append(p.key[:0], r.Key()...)
+		}
 	}
 	if p.tally.keyOrder {
 		_ = p.tally.addAll(b.Changes)
@@ -148,7 +178,7 @@ func (p *place) giveAll(b Batch) {
 
 // pass notes what follows a batch's rows and changes.
 func (p *place) pass(b Batch) {
-	if b.Checkpoint != nil {
+	if p.roll.pass(b); b.Checkpoint != nil {
 		p.inSnapshot, p.history = false, b.Checkpoint.History
 		p.tally.take(b.Checkpoint.TS)
 	}

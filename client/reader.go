@@ -47,6 +47,8 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	}
 	if o.History = at.history; at.inSnapshot {
 		o.Snapshot, o.SnapshotAfter = true, bytes.Clone(at.key)
+	} else if at.roll.active {
+		o.Rolling, o.SnapshotResume, o.SnapshotAfter = true, at.roll.resume, bytes.Clone(at.roll.row)
 	}
 	o.AcceptLoss = slices.Concat(c.cfg.AcceptLoss, o.AcceptLoss)
 	req, err := o.encode()
@@ -155,7 +157,7 @@ func (r *Reader) Checkpoint() Timestamp { return r.place.tally.checkpoint }
 // Given as Options.From and Options.History, they go on with the next row or change.
 //
 // Between two checkpoints it grows by a key, or in KeyOrder by 22 bytes for each change above the
-// checkpoint. It then suits only this package, with the same Keys and Order.
+// checkpoint. Amid a rolling snapshot it has some kilobytes. It then suits only this package, with the same Keys and Order.
 func (r *Reader) History() string { return r.place.String() }
 
 // Nodes returns the addresses that the Reader last connected to.
@@ -201,7 +203,8 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 		}
 		f.req.From, f.req.History = new(uint64(l.resume)), l.history
 		f.req.KeyOrder = f.wantKeyOrder()
-		f.req.Snapshot, f.req.SnapshotOnly, f.req.SnapshotAfter = l.inSnapshot, l.inSnapshot, nil
+		f.req.Snapshot, f.req.SnapshotOnly, f.req.SnapshotAfter = l.inSnapshot, l.inSnapshot || l.roll.active, l.roll.row
+		f.req.Rolling, f.req.SnapshotResume = l.roll.active, l.roll.resume
 		if l.inSnapshot {
 			f.req.SnapshotAfter = l.after
 		}
@@ -251,11 +254,11 @@ func (f *follower) wantKeyOrder() bool {
 func (f *follower) drain(ctx context.Context, conn *connection) error {
 	l := f.lineage
 	for {
-		if !l.inSnapshot {
+		if !l.inSnapshot && !l.roll.active {
 			switch {
 			case f.req.Until != nil && l.resume == Timestamp(f.req.GetUntil()):
 				return io.EOF
-			case f.req.GetSnapshot() || f.req.GetKeyOrder() != f.wantKeyOrder():
+			case f.req.GetSnapshotOnly() || f.req.GetKeyOrder() != f.wantKeyOrder():
 				return errAskAgain
 			}
 		}

@@ -69,6 +69,15 @@ type SinkReport struct {
 	// Place is a hash of where the destination is, or zero. If the hold of Name was for another place, this destination may
 	// be a copy. The cluster then keeps that hold as the consumer NAME.at-PLACE, until a sink acknowledges from there again.
 	Place uint32
+	// Load is set while a snapshot is being copied.
+	Load *SinkLoad
+}
+
+// A SinkLoad says how far a sink's snapshot has come. See [Pace].
+type SinkLoad struct {
+	Rows, RowsPerSecond uint64
+	// Left is an estimate, or 0 if there is none yet.
+	Left time.Duration
 }
 
 // These are the Codes of the [*RefusedError] for a report with an earlier Started
@@ -114,6 +123,9 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	}
 	for _, s := range r.Siblings {
 		report.Siblings = append(report.Siblings, &pb.SinkSibling{Name: s.Name, Destination: s.Destination, Formerly: s.Formerly})
+	}
+	if l := r.Load; l != nil {
+		report.Load = &pb.SinkLoad{Rows: l.Rows, RowsPerSecond: l.RowsPerSecond, LeftSeconds: uint64(l.Left.Seconds())}
 	}
 	if r.Error != "" {
 		// An error may quote a key's bytes, and protobuf refuses a string that is not UTF-8.

@@ -158,7 +158,7 @@ func (s *stream) next() (Batch, error) {
 			return Batch{}, err
 		}
 		s.ended = m.GetEnd()
-		s.hadRows = s.hadRows || len(m.GetRows()) > 0
+		s.hadRows = s.hadRows || len(m.GetRows()) > 0 || m.GetProgress() != nil
 		if s.hadRows || m.GetCheckpoint() != nil {
 			s.stuckFor = 0
 		}

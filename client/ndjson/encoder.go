@@ -127,6 +127,9 @@ func (e *encoder) checkpoint(c client.Checkpoint) {
 	e.text(`,"digest":"`)
 	e.buf = hex.AppendEncode(e.buf, binary.BigEndian.AppendUint64(make([]byte, 0, 8), c.Digest))
 	e.text(`"`)
+	if c.Partial {
+		e.text(`,"partial":true`)
+	}
 	e.history(c.History)
 	e.text("}\n")
 }
@@ -148,7 +151,13 @@ func (e *encoder) heartbeat(h client.Heartbeat) {
 
 func (e *encoder) progress(p client.Progress, history string) {
 	e.text(`{"type":"progress"`)
-	e.field("after", p.After)
+	if p.Resume == "" {
+		e.field("after", p.After)
+	} else {
+		e.field("resume", []byte(p.Resume))
+		e.number(`,"rows":`, p.Rows)
+		e.buf = strconv.AppendFloat(append(e.buf, `,"fraction":`...), p.Fraction, 'f', 6, 64)
+	}
 	e.number(`,"ranges_done":`, p.RangesDone)
 	e.number(`,"ranges":`, p.Ranges)
 	e.history(history)

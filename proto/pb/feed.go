@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -95,19 +96,23 @@ func (p *bufferPool) Get(size int) *[]byte {
 
 func (p *bufferPool) Put(buf *[]byte) { p[cap(*buf)/minPooledBytes].Put(buf) }
 
-// Unmarshal leaves m.Changes pointing into data, which saves copying the bulk
+// Unmarshal leaves m.Rows and m.Changes pointing into data, which saves copying the bulk
 // of the feed.
 func (m *FeedBatch) Unmarshal(data []byte) error {
-	const changesField = 4
+	const rowsField, changesField = 2, 4
 	for len(data) > 0 {
 		field, kind, n := protowire.ConsumeField(data)
 		if n < 0 {
 			return protowire.ParseError(n)
 		}
-		if field == changesField && kind == protowire.BytesType {
+		if (field == rowsField || field == changesField) && kind == protowire.BytesType {
 			_, _, tagBytes := protowire.ConsumeTag(data)
-			changes, _ := protowire.ConsumeBytes(data[tagBytes:])
-			m.Changes = changes[:len(changes):len(changes)]
+			block, _ := protowire.ConsumeBytes(data[tagBytes:])
+			if field == rowsField {
+				m.Rows = slices.Clip(block)
+			} else {
+				m.Changes = slices.Clip(block)
+			}
 		} else if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(data[:n], m); err != nil {
 			return err
 		}

@@ -184,9 +184,16 @@ type FeedRequest struct {
 	// its first feed, and any other use is refused with name_taken.
 	Sink bool `protobuf:"varint,40,opt,name=sink,proto3" json:"sink,omitempty"`
 	// The ids of losses that the reader accepts. A feed that overlaps any other is refused with data_lost.
-	AcceptLoss    []string `protobuf:"bytes,41,rep,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptLoss []string `protobuf:"bytes,41,rep,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// A rolling snapshot, whose rows come in no order and among the changes. Set it
+	// with snapshot_only and without snapshot, which a node too old to know it refuses.
+	// The feed may go on after the first checkpoint that is not partial.
+	Rolling bool `protobuf:"varint,42,opt,name=rolling,proto3" json:"rolling,omitempty"`
+	// Resumes a rolling snapshot: the last progress's resume. With it, snapshot_after is the
+	// last row received since that progress and since the last checkpoint, if there is one.
+	SnapshotResume string `protobuf:"bytes,43,opt,name=snapshot_resume,json=snapshotResume,proto3" json:"snapshot_resume,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -324,6 +331,20 @@ func (x *FeedRequest) GetAcceptLoss() []string {
 	return nil
 }
 
+func (x *FeedRequest) GetRolling() bool {
+	if x != nil {
+		return x.Rolling
+	}
+	return false
+}
+
+func (x *FeedRequest) GetSnapshotResume() string {
+	if x != nil {
+		return x.SnapshotResume
+	}
+	return ""
+}
+
 // A FeedBatch's parts are in the order of its fields.
 //
 // A block is a run of records, each after its length in 4 bytes. A record is
@@ -332,7 +353,7 @@ func (x *FeedRequest) GetAcceptLoss() []string {
 type FeedBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
-	// A block of a snapshot's rows, in key order.
+	// A block of a snapshot's rows, in key order unless it is rolling.
 	Rows     []byte        `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	Progress *FeedProgress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	// A block of changes.
@@ -459,8 +480,14 @@ type FeedProgress struct {
 	// Every row at or below this key has been sent.
 	After []byte `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// The ranges that have been read, and all that the snapshot spans.
-	RangesDone    uint64 `protobuf:"varint,2,opt,name=ranges_done,json=rangesDone,proto3" json:"ranges_done,omitempty"`
-	Ranges        uint64 `protobuf:"varint,3,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	RangesDone uint64 `protobuf:"varint,2,opt,name=ranges_done,json=rangesDone,proto3" json:"ranges_done,omitempty"`
+	Ranges     uint64 `protobuf:"varint,3,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	// Opaque, and set only in a rolling snapshot, which has no after. Such a progress
+	// comes in a batch without rows.
+	Resume string `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	// In a rolling snapshot, about how many rows it has had, and an estimate of the part that is done, from 0 to 1.
+	Rows          uint64  `protobuf:"varint,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	Fraction      float64 `protobuf:"fixed64,6,opt,name=fraction,proto3" json:"fraction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +543,133 @@ func (x *FeedProgress) GetRanges() uint64 {
 	return 0
 }
 
+func (x *FeedProgress) GetResume() string {
+	if x != nil {
+		return x.Resume
+	}
+	return ""
+}
+
+func (x *FeedProgress) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *FeedProgress) GetFraction() float64 {
+	if x != nil {
+		return x.Fraction
+	}
+	return 0
+}
+
+// FeedResume is what a node writes into FeedProgress.resume. Its form is not part of the API.
+type FeedResume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The snapshot's timestamp.
+	Ts uint64 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	// It holds for the checkpoints between these, inclusive. The changes up to until come next.
+	Since uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Until uint64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// A hash of the feed's keys.
+	Keys uint64 `protobuf:"fixed64,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	// Spans, each as its start and its end: those whose rows come next, in key order, and the others that are not finished.
+	Next [][]byte `protobuf:"bytes,5,rep,name=next,proto3" json:"next,omitempty"`
+	Left [][]byte `protobuf:"bytes,6,rep,name=left,proto3" json:"left,omitempty"`
+	// What the snapshot has had.
+	Rows          uint64 `protobuf:"varint,7,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes         uint64 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedResume) Reset() {
+	*x = FeedResume{}
+	mi := &file_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedResume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedResume) ProtoMessage() {}
+
+func (x *FeedResume) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedResume.ProtoReflect.Descriptor instead.
+func (*FeedResume) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FeedResume) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *FeedResume) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *FeedResume) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *FeedResume) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *FeedResume) GetNext() [][]byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *FeedResume) GetLeft() [][]byte {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *FeedResume) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *FeedResume) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type FeedSum struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
@@ -526,7 +680,7 @@ type FeedSum struct {
 
 func (x *FeedSum) Reset() {
 	*x = FeedSum{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +692,7 @@ func (x *FeedSum) String() string {
 func (*FeedSum) ProtoMessage() {}
 
 func (x *FeedSum) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +705,7 @@ func (x *FeedSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSum.ProtoReflect.Descriptor instead.
 func (*FeedSum) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedSum) GetCount() uint64 {
@@ -574,14 +728,16 @@ type FeedCheckpoint struct {
 	// Of the changes above the previous checkpoint, and at or below this one.
 	Sum *FeedSum `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`
 	// Opaque. Save it with ts, and resume with both.
-	History       string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	History string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// Rows of a rolling snapshot may still follow.
+	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedCheckpoint) Reset() {
 	*x = FeedCheckpoint{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +749,7 @@ func (x *FeedCheckpoint) String() string {
 func (*FeedCheckpoint) ProtoMessage() {}
 
 func (x *FeedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +762,7 @@ func (x *FeedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCheckpoint.ProtoReflect.Descriptor instead.
 func (*FeedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedCheckpoint) GetTs() uint64 {
@@ -630,6 +786,13 @@ func (x *FeedCheckpoint) GetHistory() string {
 	return ""
 }
 
+func (x *FeedCheckpoint) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // A FeedHeartbeat follows each second without a checkpoint.
 type FeedHeartbeat struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -642,7 +805,7 @@ type FeedHeartbeat struct {
 
 func (x *FeedHeartbeat) Reset() {
 	*x = FeedHeartbeat{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +817,7 @@ func (x *FeedHeartbeat) String() string {
 func (*FeedHeartbeat) ProtoMessage() {}
 
 func (x *FeedHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +830,7 @@ func (x *FeedHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedHeartbeat.ProtoReflect.Descriptor instead.
 func (*FeedHeartbeat) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedHeartbeat) GetHeldBy() *FeedHeldBy {
@@ -698,7 +861,7 @@ type FeedHeldBy struct {
 
 func (x *FeedHeldBy) Reset() {
 	*x = FeedHeldBy{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +873,7 @@ func (x *FeedHeldBy) String() string {
 func (*FeedHeldBy) ProtoMessage() {}
 
 func (x *FeedHeldBy) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +886,7 @@ func (x *FeedHeldBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedHeldBy.ProtoReflect.Descriptor instead.
 func (*FeedHeldBy) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedHeldBy) GetRange() uint64 {
@@ -770,7 +933,7 @@ type FeedRefusal struct {
 
 func (x *FeedRefusal) Reset() {
 	*x = FeedRefusal{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +945,7 @@ func (x *FeedRefusal) String() string {
 func (*FeedRefusal) ProtoMessage() {}
 
 func (x *FeedRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +958,7 @@ func (x *FeedRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRefusal.ProtoReflect.Descriptor instead.
 func (*FeedRefusal) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedRefusal) GetCode() string {
@@ -839,7 +1002,7 @@ type FeedDescribeRequest struct {
 
 func (x *FeedDescribeRequest) Reset() {
 	*x = FeedDescribeRequest{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1014,7 @@ func (x *FeedDescribeRequest) String() string {
 func (*FeedDescribeRequest) ProtoMessage() {}
 
 func (x *FeedDescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1027,7 @@ func (x *FeedDescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedDescribeRequest.ProtoReflect.Descriptor instead.
 func (*FeedDescribeRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedDescribeRequest) GetKeys() *FeedKeys {
@@ -908,7 +1071,7 @@ type FeedNode struct {
 
 func (x *FeedNode) Reset() {
 	*x = FeedNode{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1083,7 @@ func (x *FeedNode) String() string {
 func (*FeedNode) ProtoMessage() {}
 
 func (x *FeedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1096,7 @@ func (x *FeedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedNode.ProtoReflect.Descriptor instead.
 func (*FeedNode) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedNode) GetAddress() string {
@@ -986,7 +1149,7 @@ type FeedNowRequest struct {
 
 func (x *FeedNowRequest) Reset() {
 	*x = FeedNowRequest{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1161,7 @@ func (x *FeedNowRequest) String() string {
 func (*FeedNowRequest) ProtoMessage() {}
 
 func (x *FeedNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1174,7 @@ func (x *FeedNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedNowRequest.ProtoReflect.Descriptor instead.
 func (*FeedNowRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 type FeedNowResponse struct {
@@ -1023,7 +1186,7 @@ type FeedNowResponse struct {
 
 func (x *FeedNowResponse) Reset() {
 	*x = FeedNowResponse{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1198,7 @@ func (x *FeedNowResponse) String() string {
 func (*FeedNowResponse) ProtoMessage() {}
 
 func (x *FeedNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1211,7 @@ func (x *FeedNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedNowResponse.ProtoReflect.Descriptor instead.
 func (*FeedNowResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedNowResponse) GetTs() uint64 {
@@ -1077,7 +1240,7 @@ type FeedAuditRequest struct {
 
 func (x *FeedAuditRequest) Reset() {
 	*x = FeedAuditRequest{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1252,7 @@ func (x *FeedAuditRequest) String() string {
 func (*FeedAuditRequest) ProtoMessage() {}
 
 func (x *FeedAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1265,7 @@ func (x *FeedAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedAuditRequest.ProtoReflect.Descriptor instead.
 func (*FeedAuditRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FeedAuditRequest) GetFrom() uint64 {
@@ -1163,7 +1326,7 @@ type FeedAckRequest struct {
 
 func (x *FeedAckRequest) Reset() {
 	*x = FeedAckRequest{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1338,7 @@ func (x *FeedAckRequest) String() string {
 func (*FeedAckRequest) ProtoMessage() {}
 
 func (x *FeedAckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1351,7 @@ func (x *FeedAckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedAckRequest.ProtoReflect.Descriptor instead.
 func (*FeedAckRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FeedAckRequest) GetName() string {
@@ -1230,7 +1393,7 @@ type FeedConsumerName struct {
 
 func (x *FeedConsumerName) Reset() {
 	*x = FeedConsumerName{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1405,7 @@ func (x *FeedConsumerName) String() string {
 func (*FeedConsumerName) ProtoMessage() {}
 
 func (x *FeedConsumerName) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1418,7 @@ func (x *FeedConsumerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumerName.ProtoReflect.Descriptor instead.
 func (*FeedConsumerName) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FeedConsumerName) GetName() string {
@@ -1286,7 +1449,7 @@ type FeedConsumer struct {
 
 func (x *FeedConsumer) Reset() {
 	*x = FeedConsumer{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1461,7 @@ func (x *FeedConsumer) String() string {
 func (*FeedConsumer) ProtoMessage() {}
 
 func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1474,7 @@ func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumer.ProtoReflect.Descriptor instead.
 func (*FeedConsumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedConsumer) GetName() string {
@@ -1350,7 +1513,7 @@ type FeedListConsumersRequest struct {
 
 func (x *FeedListConsumersRequest) Reset() {
 	*x = FeedListConsumersRequest{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1525,7 @@ func (x *FeedListConsumersRequest) String() string {
 func (*FeedListConsumersRequest) ProtoMessage() {}
 
 func (x *FeedListConsumersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1538,7 @@ func (x *FeedListConsumersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedListConsumersRequest.ProtoReflect.Descriptor instead.
 func (*FeedListConsumersRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 type FeedConsumers struct {
@@ -1388,7 +1551,7 @@ type FeedConsumers struct {
 
 func (x *FeedConsumers) Reset() {
 	*x = FeedConsumers{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1563,7 @@ func (x *FeedConsumers) String() string {
 func (*FeedConsumers) ProtoMessage() {}
 
 func (x *FeedConsumers) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1576,7 @@ func (x *FeedConsumers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumers.ProtoReflect.Descriptor instead.
 func (*FeedConsumers) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FeedConsumers) GetConsumers() []*FeedConsumer {
@@ -1431,7 +1594,7 @@ type FeedDeleteConsumerResponse struct {
 
 func (x *FeedDeleteConsumerResponse) Reset() {
 	*x = FeedDeleteConsumerResponse{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1606,7 @@ func (x *FeedDeleteConsumerResponse) String() string {
 func (*FeedDeleteConsumerResponse) ProtoMessage() {}
 
 func (x *FeedDeleteConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1619,7 @@ func (x *FeedDeleteConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedDeleteConsumerResponse.ProtoReflect.Descriptor instead.
 func (*FeedDeleteConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1473,7 +1636,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\x86\x04\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xc9\x04\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1491,7 +1654,9 @@ const file_feed_proto_rawDesc = "" +
 	"\tdeletions\x18\x15 \x01(\x04H\x02R\tdeletions\x88\x01\x01\x12\x12\n" +
 	"\x04sink\x18( \x01(\bR\x04sink\x12\x1f\n" +
 	"\vaccept_loss\x18) \x03(\tR\n" +
-	"acceptLossB\a\n" +
+	"acceptLoss\x12\x18\n" +
+	"\arolling\x18* \x01(\bR\arolling\x12'\n" +
+	"\x0fsnapshot_resume\x18+ \x01(\tR\x0esnapshotResumeB\a\n" +
 	"\x05_fromB\b\n" +
 	"\x06_untilB\f\n" +
 	"\n" +
@@ -1509,19 +1674,33 @@ const file_feed_proto_rawDesc = "" +
 	"\x03end\x18\b \x01(\bR\x03end\x12!\n" +
 	"\fnew_consumer\x18\t \x01(\bR\vnewConsumer\x12\x18\n" +
 	"\ahistory\x18\x14 \x01(\tR\ahistoryB\a\n" +
-	"\x05_from\"]\n" +
+	"\x05_from\"\xa5\x01\n" +
 	"\fFeedProgress\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x1f\n" +
 	"\vranges_done\x18\x02 \x01(\x04R\n" +
 	"rangesDone\x12\x16\n" +
-	"\x06ranges\x18\x03 \x01(\x04R\x06ranges\"7\n" +
+	"\x06ranges\x18\x03 \x01(\x04R\x06ranges\x12\x16\n" +
+	"\x06resume\x18\x04 \x01(\tR\x06resume\x12\x12\n" +
+	"\x04rows\x18\x05 \x01(\x04R\x04rows\x12\x1a\n" +
+	"\bfraction\x18\x06 \x01(\x01R\bfraction\"\xae\x01\n" +
+	"\n" +
+	"FeedResume\x12\x0e\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\x12\x12\n" +
+	"\x04keys\x18\x04 \x01(\x06R\x04keys\x12\x12\n" +
+	"\x04next\x18\x05 \x03(\fR\x04next\x12\x12\n" +
+	"\x04left\x18\x06 \x03(\fR\x04left\x12\x12\n" +
+	"\x04rows\x18\a \x01(\x04R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\"7\n" +
 	"\aFeedSum\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"c\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"}\n" +
 	"\x0eFeedCheckpoint\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12'\n" +
 	"\x03sum\x18\x02 \x01(\v2\x15.rangefeed.v1.FeedSumR\x03sum\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\tR\ahistory\"k\n" +
+	"\ahistory\x18\x03 \x01(\tR\ahistory\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\"k\n" +
 	"\rFeedHeartbeat\x121\n" +
 	"\aheld_by\x18\x01 \x01(\v2\x18.rangefeed.v1.FeedHeldByR\x06heldBy\x12'\n" +
 	"\x0fnode_checkpoint\x18\x02 \x01(\x04R\x0enodeCheckpoint\"`\n" +
@@ -1609,68 +1788,69 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_feed_proto_goTypes = []any{
 	(*FeedPartition)(nil),              // 0: rangefeed.v1.FeedPartition
 	(*FeedKeys)(nil),                   // 1: rangefeed.v1.FeedKeys
 	(*FeedRequest)(nil),                // 2: rangefeed.v1.FeedRequest
 	(*FeedBatch)(nil),                  // 3: rangefeed.v1.FeedBatch
 	(*FeedProgress)(nil),               // 4: rangefeed.v1.FeedProgress
-	(*FeedSum)(nil),                    // 5: rangefeed.v1.FeedSum
-	(*FeedCheckpoint)(nil),             // 6: rangefeed.v1.FeedCheckpoint
-	(*FeedHeartbeat)(nil),              // 7: rangefeed.v1.FeedHeartbeat
-	(*FeedHeldBy)(nil),                 // 8: rangefeed.v1.FeedHeldBy
-	(*FeedRefusal)(nil),                // 9: rangefeed.v1.FeedRefusal
-	(*FeedDescribeRequest)(nil),        // 10: rangefeed.v1.FeedDescribeRequest
-	(*FeedNode)(nil),                   // 11: rangefeed.v1.FeedNode
-	(*FeedNowRequest)(nil),             // 12: rangefeed.v1.FeedNowRequest
-	(*FeedNowResponse)(nil),            // 13: rangefeed.v1.FeedNowResponse
-	(*FeedAuditRequest)(nil),           // 14: rangefeed.v1.FeedAuditRequest
-	(*FeedAckRequest)(nil),             // 15: rangefeed.v1.FeedAckRequest
-	(*FeedConsumerName)(nil),           // 16: rangefeed.v1.FeedConsumerName
-	(*FeedConsumer)(nil),               // 17: rangefeed.v1.FeedConsumer
-	(*FeedListConsumersRequest)(nil),   // 18: rangefeed.v1.FeedListConsumersRequest
-	(*FeedConsumers)(nil),              // 19: rangefeed.v1.FeedConsumers
-	(*FeedDeleteConsumerResponse)(nil), // 20: rangefeed.v1.FeedDeleteConsumerResponse
-	(*Loss)(nil),                       // 21: rangefeed.v1.Loss
-	(*SinkRun)(nil),                    // 22: rangefeed.v1.SinkRun
-	(*SinkReport)(nil),                 // 23: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),         // 24: rangefeed.v1.SinkReportResponse
+	(*FeedResume)(nil),                 // 5: rangefeed.v1.FeedResume
+	(*FeedSum)(nil),                    // 6: rangefeed.v1.FeedSum
+	(*FeedCheckpoint)(nil),             // 7: rangefeed.v1.FeedCheckpoint
+	(*FeedHeartbeat)(nil),              // 8: rangefeed.v1.FeedHeartbeat
+	(*FeedHeldBy)(nil),                 // 9: rangefeed.v1.FeedHeldBy
+	(*FeedRefusal)(nil),                // 10: rangefeed.v1.FeedRefusal
+	(*FeedDescribeRequest)(nil),        // 11: rangefeed.v1.FeedDescribeRequest
+	(*FeedNode)(nil),                   // 12: rangefeed.v1.FeedNode
+	(*FeedNowRequest)(nil),             // 13: rangefeed.v1.FeedNowRequest
+	(*FeedNowResponse)(nil),            // 14: rangefeed.v1.FeedNowResponse
+	(*FeedAuditRequest)(nil),           // 15: rangefeed.v1.FeedAuditRequest
+	(*FeedAckRequest)(nil),             // 16: rangefeed.v1.FeedAckRequest
+	(*FeedConsumerName)(nil),           // 17: rangefeed.v1.FeedConsumerName
+	(*FeedConsumer)(nil),               // 18: rangefeed.v1.FeedConsumer
+	(*FeedListConsumersRequest)(nil),   // 19: rangefeed.v1.FeedListConsumersRequest
+	(*FeedConsumers)(nil),              // 20: rangefeed.v1.FeedConsumers
+	(*FeedDeleteConsumerResponse)(nil), // 21: rangefeed.v1.FeedDeleteConsumerResponse
+	(*Loss)(nil),                       // 22: rangefeed.v1.Loss
+	(*SinkRun)(nil),                    // 23: rangefeed.v1.SinkRun
+	(*SinkReport)(nil),                 // 24: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),         // 25: rangefeed.v1.SinkReportResponse
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
 	1,  // 1: rangefeed.v1.FeedRequest.keys:type_name -> rangefeed.v1.FeedKeys
 	0,  // 2: rangefeed.v1.FeedRequest.shard:type_name -> rangefeed.v1.FeedPartition
 	4,  // 3: rangefeed.v1.FeedBatch.progress:type_name -> rangefeed.v1.FeedProgress
-	6,  // 4: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
-	7,  // 5: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
-	5,  // 6: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
-	8,  // 7: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
-	21, // 8: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
+	7,  // 4: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
+	8,  // 5: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
+	6,  // 6: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
+	9,  // 7: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
+	22, // 8: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
 	1,  // 9: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
 	0,  // 10: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
 	1,  // 11: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
 	0,  // 12: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	22, // 13: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
-	17, // 14: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	23, // 13: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
+	18, // 14: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
 	2,  // 15: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	10, // 16: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	12, // 17: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	14, // 18: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	15, // 19: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	18, // 20: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	16, // 21: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	16, // 22: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	23, // 23: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	11, // 16: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	13, // 17: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	15, // 18: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	16, // 19: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	19, // 20: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	17, // 21: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	17, // 22: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	24, // 23: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
 	3,  // 24: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	11, // 25: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	13, // 26: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	5,  // 27: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	17, // 28: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	19, // 29: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	17, // 30: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	20, // 31: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	24, // 32: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	12, // 25: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	14, // 26: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	6,  // 27: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	18, // 28: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	20, // 29: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	18, // 30: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	21, // 31: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	25, // 32: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
 	24, // [24:33] is the sub-list for method output_type
 	15, // [15:24] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1687,15 +1867,15 @@ func file_feed_proto_init() {
 	file_sink_proto_init()
 	file_feed_proto_msgTypes[2].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[3].OneofWrappers = []any{}
-	file_feed_proto_msgTypes[15].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[16].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,7 +72,9 @@ type SinkReport struct {
 	Place uint32 `protobuf:"fixed32,140,opt,name=place,proto3" json:"place,omitempty"`
 	// With formerly, the sink's other partitions as this destination has them. If one of their
 	// names is another destination's, the name does not pass, and the code is "sibling_differs".
-	Siblings      []*SinkSibling `protobuf:"bytes,180,rep,name=siblings,proto3" json:"siblings,omitempty"`
+	Siblings []*SinkSibling `protobuf:"bytes,180,rep,name=siblings,proto3" json:"siblings,omitempty"`
+	// Absent unless a snapshot is being copied.
+	Load          *SinkLoad `protobuf:"bytes,190,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +242,75 @@ func (x *SinkReport) GetSiblings() []*SinkSibling {
 	return nil
 }
 
+func (x *SinkReport) GetLoad() *SinkLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// A SinkLoad says how far a sink's snapshot has come.
+type SinkLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	RowsPerSecond uint64                 `protobuf:"varint,2,opt,name=rows_per_second,json=rowsPerSecond,proto3" json:"rows_per_second,omitempty"`
+	// An estimate, or 0 if there is none yet.
+	LeftSeconds   uint64 `protobuf:"varint,3,opt,name=left_seconds,json=leftSeconds,proto3" json:"left_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkLoad) Reset() {
+	*x = SinkLoad{}
+	mi := &file_sink_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkLoad) ProtoMessage() {}
+
+func (x *SinkLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkLoad.ProtoReflect.Descriptor instead.
+func (*SinkLoad) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SinkLoad) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *SinkLoad) GetRowsPerSecond() uint64 {
+	if x != nil {
+		return x.RowsPerSecond
+	}
+	return 0
+}
+
+func (x *SinkLoad) GetLeftSeconds() uint64 {
+	if x != nil {
+		return x.LeftSeconds
+	}
+	return 0
+}
+
 // A SinkSibling is another partition of a sink. Its fields are those of its own SinkReport.
 type SinkSibling struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +323,7 @@ type SinkSibling struct {
 
 func (x *SinkSibling) Reset() {
 	*x = SinkSibling{}
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +335,7 @@ func (x *SinkSibling) String() string {
 func (*SinkSibling) ProtoMessage() {}
 
 func (x *SinkSibling) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +348,7 @@ func (x *SinkSibling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkSibling.ProtoReflect.Descriptor instead.
 func (*SinkSibling) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{1}
+	return file_sink_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SinkSibling) GetName() string {
@@ -315,7 +386,7 @@ type SinkRun struct {
 
 func (x *SinkRun) Reset() {
 	*x = SinkRun{}
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +398,7 @@ func (x *SinkRun) String() string {
 func (*SinkRun) ProtoMessage() {}
 
 func (x *SinkRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +411,7 @@ func (x *SinkRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRun.ProtoReflect.Descriptor instead.
 func (*SinkRun) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{2}
+	return file_sink_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SinkRun) GetName() string {
@@ -384,7 +455,7 @@ type SinkConsumer struct {
 
 func (x *SinkConsumer) Reset() {
 	*x = SinkConsumer{}
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +467,7 @@ func (x *SinkConsumer) String() string {
 func (*SinkConsumer) ProtoMessage() {}
 
 func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +480,7 @@ func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkConsumer.ProtoReflect.Descriptor instead.
 func (*SinkConsumer) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{3}
+	return file_sink_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SinkConsumer) GetName() string {
@@ -443,7 +514,7 @@ type SinkReportResponse struct {
 
 func (x *SinkReportResponse) Reset() {
 	*x = SinkReportResponse{}
-	mi := &file_sink_proto_msgTypes[4]
+	mi := &file_sink_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +526,7 @@ func (x *SinkReportResponse) String() string {
 func (*SinkReportResponse) ProtoMessage() {}
 
 func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[4]
+	mi := &file_sink_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +539,7 @@ func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReportResponse.ProtoReflect.Descriptor instead.
 func (*SinkReportResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{4}
+	return file_sink_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SinkReportResponse) GetDeletions() uint64 {
@@ -483,7 +554,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xba\x05\n" +
+	"sink.proto\x12\frangefeed.v1\"\xe7\x05\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -506,14 +577,19 @@ const file_sink_proto_rawDesc = "" +
 	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01\x12\x1c\n" +
 	"\x06length\x18\x96\x01 \x01(\x04H\x04R\x06length\x88\x01\x01\x12\x15\n" +
 	"\x05place\x18\x8c\x01 \x01(\aR\x05place\x126\n" +
-	"\bsiblings\x18\xb4\x01 \x03(\v2\x19.rangefeed.v1.SinkSiblingR\bsiblingsB\x15\n" +
+	"\bsiblings\x18\xb4\x01 \x03(\v2\x19.rangefeed.v1.SinkSiblingR\bsiblings\x12+\n" +
+	"\x04load\x18\xbe\x01 \x01(\v2\x16.rangefeed.v1.SinkLoadR\x04loadB\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
 	"_deletionsB\f\n" +
 	"\n" +
 	"_discardedB\t\n" +
-	"\a_length\"_\n" +
+	"\a_length\"i\n" +
+	"\bSinkLoad\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12&\n" +
+	"\x0frows_per_second\x18\x02 \x01(\x04R\rrowsPerSecond\x12!\n" +
+	"\fleft_seconds\x18\x03 \x01(\x04R\vleftSeconds\"_\n" +
 	"\vSinkSibling\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x1a\n" +
@@ -544,22 +620,24 @@ func file_sink_proto_rawDescGZIP() []byte {
 	return file_sink_proto_rawDescData
 }
 
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_sink_proto_goTypes = []any{
 	(*SinkReport)(nil),         // 0: rangefeed.v1.SinkReport
-	(*SinkSibling)(nil),        // 1: rangefeed.v1.SinkSibling
-	(*SinkRun)(nil),            // 2: rangefeed.v1.SinkRun
-	(*SinkConsumer)(nil),       // 3: rangefeed.v1.SinkConsumer
-	(*SinkReportResponse)(nil), // 4: rangefeed.v1.SinkReportResponse
+	(*SinkLoad)(nil),           // 1: rangefeed.v1.SinkLoad
+	(*SinkSibling)(nil),        // 2: rangefeed.v1.SinkSibling
+	(*SinkRun)(nil),            // 3: rangefeed.v1.SinkRun
+	(*SinkConsumer)(nil),       // 4: rangefeed.v1.SinkConsumer
+	(*SinkReportResponse)(nil), // 5: rangefeed.v1.SinkReportResponse
 }
 var file_sink_proto_depIdxs = []int32{
-	3, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
-	1, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
+	2, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
+	1, // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_sink_proto_init() }
@@ -568,14 +646,14 @@ func file_sink_proto_init() {
 		return
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[3].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,8 @@ class Checkpoint:
     digest: int
     history: str = field(default="", compare=False)
     """Ties `ts` to this cluster and to what it held. Save the two together, and resume with both."""
+    partial: bool = False
+    """Rows of a rolling snapshot may still follow. To resume without skipping those, save the feed's `history` instead."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,12 +74,17 @@ class Row:
 
 @dataclass(frozen=True, slots=True)
 class Progress:
-    """Every row at or below `after` has been yielded."""
+    """Every row at or below `after` has been yielded. A rolling snapshot has `resume` in its place."""
 
     after: bytes
     ranges_done: int
     ranges: int
     history: str = field(default="", compare=False)
+    resume: str = field(default="", compare=False, repr=False)
+    rows: int = 0
+    """About how many a rolling snapshot has had."""
+    fraction: float = 0
+    """An estimate of the part of a rolling snapshot that is done."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,9 +118,11 @@ def decode(line: dict[str, Any]) -> Event | None:
             before = _bytes(line, "before") if "before" in line or "before_base64" in line else None
             return Change(_timestamp(line), _bytes(line, "key"), value, before)
         case "checkpoint":
-            return Checkpoint(_timestamp(line), int(line["count"]), int(line["digest"], 16), _history(line))
+            return Checkpoint(_timestamp(line), int(line["count"]), int(line["digest"], 16), _history(line), line.get("partial") is True)
         case "row":
             return Row(_bytes(line, "key"), _bytes(line, "value"))
+        case "progress" if "resume" in line:
+            return Progress(b"", line["ranges_done"], line["ranges"], _history(line), str(line["resume"]), line["rows"], line["fraction"])
         case "progress":
             return Progress(_bytes(line, "after"), line["ranges_done"], line["ranges"], _history(line))
         case "heartbeat":

@@ -5,6 +5,7 @@ arrives, so they also vouch for the dropping of duplicates.
 """
 
 import heapq
+from dataclasses import replace
 
 from .errors import BrokenFeed, HistoryDiverged
 from .events import Change, Checkpoint, Event, Progress, Row
@@ -21,6 +22,7 @@ class Lineage:
         self.history = place.history
         """That of `resume`."""
         self.in_snapshot = place.in_snapshot
+        self.roll = replace(place.roll)
         self.after = place.key
         """The last row handed out."""
         self.early: list[tuple[int, int]] = list(place.early)
@@ -47,13 +49,18 @@ class Lineage:
             case Change():
                 return event if self._is_new(event) else None
             case Checkpoint():
-                return self._checkpoint(event)
+                fresh = self._checkpoint(event)
+                self.roll.give(event)
+                return fresh
+            case Row() if self.roll.active:
+                self.roll.give(event)
             case Row():
                 if not self.in_snapshot or event.key <= self.after:
                     raise BrokenFeed(f"row {event.key!r} is out of place")
                 self.after = event.key
             case Progress():
                 self.history = event.history or self.history
+                self.roll.give(event)
         return event
 
     def _is_new(self, change: Change) -> bool:
@@ -79,7 +86,8 @@ class Lineage:
 
     def _checkpoint(self, checkpoint: Checkpoint) -> Checkpoint | None:
         ts = checkpoint.ts
-        if ts != self.resume if self.in_snapshot else ts <= self.resume:
+        ends_roll = self.roll.active and not checkpoint.partial and ts == self.resume  # Like any snapshot, it may end where the feed began.
+        if ts != self.resume if self.in_snapshot else ts <= self.resume and not ends_roll:
             raise BrokenFeed(f"checkpoint {ts} followed {self.resume}")
         self.resume, self.history, self.in_snapshot = ts, checkpoint.history, False
         _add(self._promised, checkpoint.count, checkpoint.digest)
@@ -96,7 +104,7 @@ class Lineage:
             raise BrokenFeed(f"checkpoint {ts} has count and digest {self._promised}, but what arrived has {self._handed}")
         count, digest = self._handed
         self._handed, self._promised = [0, 0], [0, 0]
-        return Checkpoint(ts, count, digest, checkpoint.history)
+        return Checkpoint(ts, count, digest, checkpoint.history, checkpoint.partial)
 
 
 def _took_back(through: int) -> HistoryDiverged:

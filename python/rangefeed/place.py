@@ -6,6 +6,7 @@ The second part travels in the history, after a character that no node's history
 import base64
 import heapq
 import struct
+from dataclasses import dataclass
 
 import xxhash
 
@@ -19,14 +20,37 @@ _LAST_CHANGE = struct.Struct(">QQQ")  # A count, a digest and a timestamp. The k
 _MARK = struct.Struct(">QQ")
 
 
+@dataclass(slots=True)
+class Roll:
+    """How far a rolling snapshot has come, beside the feed's checkpoint. The node works out the rest."""
+
+    active: bool
+    resume: str = ""
+    """That of the last progress."""
+    row: bytes = b""
+    """The key of the last row since."""
+
+    def give(self, event: Event) -> None:
+        match event:
+            case Row():
+                self.row = event.key
+            case Progress():
+                self.resume, self.row = event.resume, b""
+            case Checkpoint(partial=False):
+                self.active = False
+
+
 class Place:
     def __init__(self, query: Query) -> None:
         """Is where a feed with that query begins, but for its checkpoint. It raises ValueError for a history that does not fit."""
         self.checkpoint = 0
         self.history, amid, beyond = str(query.get("history", "")).partition(_SEPARATOR)
         """That of `checkpoint`, as a node gave it."""
+        beyond, amid_roll, rolled = beyond.partition(_SEPARATOR)
+        resume, _, row = rolled.partition(".")
+        self.roll = Roll(bool(amid_roll) or query["snapshot"] == "rolling", resume, base64.urlsafe_b64decode(row + "=="))
         self.key_order = query["order"] == "key"
-        self.in_snapshot = query["snapshot"] == "true"
+        self.in_snapshot = query["snapshot"] == "true" and not amid_roll
         self.ts, self.key = 0, base64.b64decode(str(query.get("snapshot_after_base64", "")))
         """The last row, or in commit order the last change."""
         self.count = self.digest = 0
@@ -35,7 +59,8 @@ class Place:
         """In key order, a heap of their timestamps and digests."""
         selection = sorted(set(query.get("prefix_base64", ()))), [query.get(name) for name in ("start_base64", "end_base64", "partition")]
         self._keys = xxhash.xxh64_intdigest(repr(selection).encode())
-        if amid:
+        # A program that asks for rows again needs every change that follows them too.
+        if beyond if amid_roll else amid and not self.roll.active:
             try:
                 self._resume(base64.urlsafe_b64decode(beyond + "=="))
             except struct.error as error:
@@ -59,6 +84,12 @@ class Place:
 
     def __str__(self) -> str:
         """Returns the history from which a feed goes on at exactly this place."""
+        if self.roll.active:
+            return _SEPARATOR.join((self.history, self._beyond(), f"{self.roll.resume}.{_text(self.roll.row)}"))
+        return (self.history + _SEPARATOR + self._beyond()).removesuffix(_SEPARATOR)
+
+    def _beyond(self) -> str:
+        """Encodes what has been given since the checkpoint, if anything."""
         if self.in_snapshot:
             kind, rest = _SNAPSHOT, self.key
         elif self.early:
@@ -66,17 +97,19 @@ class Place:
         elif self.count:
             kind, rest = _COMMIT_ORDER, _LAST_CHANGE.pack(self.count, self.digest, self.ts) + self.key
         else:
-            return self.history
-        return self.history + _SEPARATOR + base64.urlsafe_b64encode(_HEAD.pack(kind, self._keys) + rest).decode().rstrip("=")
+            return ""
+        return _text(_HEAD.pack(kind, self._keys) + rest)
 
     def give(self, event: Event) -> None:
+        if self.roll.active:
+            self.roll.give(event)
         match event:
             case Change() if self.key_order:
                 heapq.heappush(self.early, (event.ts, event.digest()))
             case Change():
                 self.ts, self.key = event.ts, event.key
                 self.count, self.digest = self.count + 1, (self.digest + event.digest()) % 2**64
-            case Row():
+            case Row() if self.in_snapshot:
                 self.key = event.key
             case Progress():
                 self.history = event.history or self.history
@@ -85,3 +118,7 @@ class Place:
                 self.count = self.digest = 0
                 while self.early and self.early[0][0] <= event.ts:
                     heapq.heappop(self.early)
+
+
+def _text(data: bytes) -> str:
+    return base64.urlsafe_b64encode(data).decode().rstrip("=")

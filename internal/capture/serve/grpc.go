@@ -57,19 +57,21 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 			Keys:      keys,
 			Partition: m.GetKeys().GetPartition().Decode(),
 		},
-		hasFrom:       m.From != nil,
-		history:       m.GetHistory(),
-		before:        m.GetBefore(),
-		snapshot:      m.GetSnapshot(),
-		snapshotAfter: m.GetSnapshotAfter(),
-		snapshotOnly:  m.GetSnapshotOnly(),
-		consumer:      m.GetConsumer(),
-		sink:          m.GetSink(),
-		deletions:     m.Deletions,
-		acceptLoss:    m.GetAcceptLoss(),
-		forMerge:      len(metadata.ValueFromIncomingContext(stream.Context(), forMergeKey)) > 0,
-		shard:         m.GetShard().Decode(),
-		remote:        remoteOf(stream.Context()),
+		hasFrom:        m.From != nil,
+		history:        m.GetHistory(),
+		before:         m.GetBefore(),
+		snapshot:       m.GetSnapshot() || m.GetRolling(),
+		rolling:        m.GetRolling(),
+		snapshotResume: m.GetSnapshotResume(),
+		snapshotAfter:  m.GetSnapshotAfter(),
+		snapshotOnly:   m.GetSnapshotOnly() && !m.GetRolling(),
+		consumer:       m.GetConsumer(),
+		sink:           m.GetSink(),
+		deletions:      m.Deletions,
+		acceptLoss:     m.GetAcceptLoss(),
+		forMerge:       len(metadata.ValueFromIncomingContext(stream.Context(), forMergeKey)) > 0,
+		shard:          m.GetShard().Decode(),
+		remote:         remoteOf(stream.Context()),
 	}
 	if m.Until != nil {
 		r.Until = timestamp.TS(m.GetUntil())
@@ -110,10 +112,10 @@ func (w grpcWire) send(b client.Batch) error {
 	}
 	m := &pb.FeedBatch{Rows: b.Rows, History: b.History, Changes: b.Changes, Before: b.Before}
 	if p := b.Progress; p != nil {
-		m.Progress = &pb.FeedProgress{After: p.After, RangesDone: p.RangesDone, Ranges: p.Ranges}
+		m.Progress = &pb.FeedProgress{After: p.After, RangesDone: p.RangesDone, Ranges: p.Ranges, Resume: p.Resume, Rows: p.Rows, Fraction: p.Fraction}
 	}
 	if c := b.Checkpoint; c != nil {
-		m.Checkpoint = &pb.FeedCheckpoint{Ts: uint64(c.TS), Sum: pb.NewFeedSum(c.Sum), History: c.History}
+		m.Checkpoint = &pb.FeedCheckpoint{Ts: uint64(c.TS), Sum: pb.NewFeedSum(c.Sum), History: c.History, Partial: c.Partial}
 	}
 	if h := b.Heartbeat; h != nil {
 		m.Heartbeat = &pb.FeedHeartbeat{

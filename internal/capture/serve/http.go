@@ -31,7 +31,7 @@ func (s *Server) registerHTTP() {
 
 func parseQuery(r *http.Request) (request, error) {
 	p := httpapi.Query(r)
-	req := request{before: p.Bool("before"), snapshot: p.Bool("snapshot"), remote: r.RemoteAddr, headOnly: r.Method == http.MethodHead}
+	req := request{before: p.Bool("before"), remote: r.RemoteAddr, headOnly: r.Method == http.MethodHead}
 	var given bool
 	req.From, req.hasFrom = p.Timestamp("from")
 	if req.history, given = p.String("history"); given && req.history == "" {
@@ -42,6 +42,15 @@ func parseQuery(r *http.Request) (request, error) {
 	}
 	req.Keys, req.Partition = p.KeyFilter()
 	req.acceptLoss = p.AcceptedLosses()
+	switch kind, given := p.String("snapshot"); {
+	case kind == "true", kind == "rolling":
+		req.snapshot, req.rolling = true, kind == "rolling"
+	case given && kind != "false":
+		p.Fail(`"snapshot" must be true or false, or rolling`)
+	}
+	if req.snapshotResume, given = p.String("snapshot_resume"); given && req.snapshotResume == "" {
+		p.Fail("snapshot_resume must not be empty")
+	}
 	req.snapshotAfter, _ = p.Bytes("snapshot_after")
 	if req.consumer, given = p.String("consumer"); given && req.consumer == "" {
 		p.Fail("consumer must not be empty")
@@ -101,12 +110,13 @@ type httpWire struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
 	begun   bool
+	rolling bool   // Its progress has the history, and comes before any row.
 	history string // The last that the reader was told.
 	after   []byte // Where a snapshot begins.
 }
 
 func (h *httpWire) begin(r *request, history string) error {
-	h.begun, h.history, h.after = true, history, r.snapshotAfter
+	h.begun, h.rolling, h.history, h.after = true, r.rolling, history, r.snapshotAfter
 	h.w.Header().Set("Content-Type", ndjson.ContentType)
 	h.w.Header().Set("Rangefeed-From", r.From.String())
 	h.w.Header().Set("Rangefeed-History", history)
@@ -121,7 +131,7 @@ func (h *httpWire) begin(r *request, history string) error {
 }
 
 func (h *httpWire) send(b client.Batch) error {
-	if len(b.Rows) > 0 && b.History != h.history {
+	if len(b.Rows) > 0 && !h.rolling && b.History != h.history {
 		// The header went out before the stores had counted, so it does not vouch for any row.
 		h.history = b.History
 		if err := ndjson.Write(h.w, client.Batch{Progress: &client.Progress{After: h.after}, History: b.History}); err != nil {

@@ -29,16 +29,18 @@ const clockGrace = 3 * time.Millisecond
 // A request is a feed as asked for, over either protocol.
 type request struct {
 	cursor.Request
-	hasFrom       bool
-	history       string // Of From, if it was given.
-	before        bool
-	snapshot      bool
-	snapshotAfter []byte
-	snapshotOnly  bool
-	consumer      string
-	sink          bool
-	deletions     *uint64
-	acceptLoss    []string
+	hasFrom        bool
+	history        string // Of From, if it was given.
+	before         bool
+	snapshot       bool
+	snapshotAfter  []byte
+	snapshotOnly   bool
+	rolling        bool // The kind of snapshot.
+	snapshotResume string
+	consumer       string
+	sink           bool
+	deletions      *uint64
+	acceptLoss     []string
 	// forEvidence is for a count that goes into a position, and so may overlap any loss.
 	forEvidence bool
 	// newConsumer says that the consumer has acknowledged nothing. It is set by admit.
@@ -96,6 +98,12 @@ func (r *request) check() error {
 		return httpapi.BadRequest("history belongs to a checkpoint, so it needs that checkpoint's ts as from")
 	case len(r.snapshotAfter) > 0 && (!r.snapshot || !r.hasFrom):
 		return httpapi.BadRequest("snapshot_after resumes a snapshot, so it needs snapshot=true and that snapshot's from")
+	case r.snapshotResume != "" && (!r.rolling || !r.hasFrom):
+		return httpapi.BadRequest("snapshot_resume resumes a rolling snapshot, so it needs snapshot=rolling, and the last checkpoint or else the feed's start as from")
+	case r.rolling && len(r.snapshotAfter) > 0 && r.snapshotResume == "":
+		return httpapi.BadRequest("a rolling snapshot's rows come in no order, so snapshot_after needs the last progress's resume as snapshot_resume")
+	case len(r.snapshotResume) > maxResumeBytes:
+		return errDamagedResume
 	case r.kept && r.shard.Of != 0:
 		return httpapi.BadRequest("kept counts the stores' changes, so it excludes shard")
 	case r.snapshotOnly && !r.snapshot, r.snapshot && r.shard.Of != 0:
@@ -109,7 +117,8 @@ func (r *request) check() error {
 	if p := r.Partition; p.Index >= max(p.Of, 1) {
 		return httpapi.BadRequest("partition %d/%d does not exist: they count from 0", p.Index, p.Of)
 	}
-	return nil
+	_, err := r.resumePoint()
+	return err
 }
 
 // authorize decides whether the caller in ctx may read what r asks for. Every

@@ -56,6 +56,8 @@ type History interface {
 	Rows(ctx context.Context, keys backfill.Keys, at timestamp.TS, emit func(change.Block) error) error
 	Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error
 	Previous(ctx context.Context, changes []change.Record) ([][]byte, error)
+	Sweep(ctx context.Context, keys backfill.Keys, at, until timestamp.TS, emit func(backfill.Swath) error) error
+	Originals(ctx context.Context, changes []change.Record, at timestamp.TS) ([][]byte, error)
 	Sum(ctx context.Context, keys backfill.Keys, from, until timestamp.TS) (change.Sum, error)
 }
 

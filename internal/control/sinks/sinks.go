@@ -228,6 +228,9 @@ func Describe(r *pb.SinksRecord, holds []*pb.Hold, now timestamp.TS) ([]adminapi
 		if e.Report.Alive() && now.Sub(lines[i].Heard) > silentAfter {
 			lines[i].State = adminapi.SinkSilent
 		}
+		if l := e.Report.Load; l != nil && lines[i].State == pb.SinkLoading {
+			lines[i].Load = &adminapi.SinkLoad{Rows: l.Rows, RowsPerSecond: l.RowsPerSecond, LeftSeconds: l.LeftSeconds}
+		}
 		for _, c := range e.Report.Consumers {
 			// A sink's partitions share the consumer that closes periods, which waits for the slowest.
 			shared := owners[c.Name]

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,15 +30,17 @@ const (
 	// While collecting, the horizon is raised every few seconds, to so far behind the checkpoint.
 	agedRetention, collectInterval = 20 * time.Second, 2 * time.Second
 
-	factMemory  = "a store's MiB, page cache included:"
-	factReplay  = "the replay with previous values:"
-	factRebuild = "the rebuild:"
+	factMemory     = "a store's MiB, page cache included:"
+	factReplay     = "the replay with previous values:"
+	factPartitions = "the snapshot in four partitions:"
+	factRebuild    = "the rebuild:"
 )
 
 // The snapshot and the replay come before the horizon is raised.
 var agedActs = []act{
 	{result.WarmUp, 15, nothing}, {before.window, 20, nothing},
-	{"previous", 20, nothing}, {"replay", 20, (*stage).replayAged}, {"snapshot", 20, (*stage).readAgedSnapshot},
+	{"previous", 20, nothing}, {"replay", 20, (*stage).replayAged},
+	{"snapshot", 20, agedSnapshots(factSnapshot, 1)}, {"partitions", 20, agedSnapshots(factPartitions, 4)},
 	{"collecting", mainWindow, (*stage).collect}, {"rebuild", 60, (*stage).rebuildStore},
 }
 
@@ -155,26 +156,6 @@ func (st *stage) replayAged(ctx context.Context) error {
 	return err
 }
 
-// readAgedSnapshot reads a snapshot of the old rows for as long as the window lasts. It checks each row, and if it gets to the end, that none is missing.
-func (st *stage) readAgedSnapshot(ctx context.Context) error {
-	at, want, began := st.from, sumOf(st.oldRows), time.Now()
-	var got rowSum
-	size := 0
-	reached, err := st.readWhile(ctx, "snapshot", client.Options{From: &at, Until: &at, Snapshot: true}, func(c client.Change) error {
-		got.add(c.Key, c.Value)
-		if size += len(c.Key) + len(c.Value); !slices.Equal(c.Value, workload.OldValue(c.Key)) {
-			return fmt.Errorf("the row %q came with the value %.40q, which it never had", c.Key, c.Value)
-		}
-		return nil
-	})
-	if reached == at && got != want {
-		return &result.BrokenError{Consumer: "snapshot", Reason: fmt.Sprintf("complete: %d rows were written, and %d arrived, or others", want.count, got.count)}
-	}
-	st.note(factSnapshot+" MB/s for each store", float64(size)/1e6/time.Since(began).Seconds()/float64(st.cfg.Local.Stores))
-	st.note(factSnapshot+" percent read", 100*float64(got.count)/float64(want.count))
-	return err
-}
-
 // sweepOldRows raises the horizon past the old rows, and waits until the stores have looked for garbage among them.
 // Real stores did that long ago, as the rows came.
 func (st *stage) sweepOldRows(ctx context.Context, target Target) error {
@@ -268,7 +249,7 @@ func summarizeAged(st *stage, s *summary) {
 	if rate := s.fact(factReplay + " times the live rate"); rate > 0 {
 		s.line("%s %.2f times the live rate.", factReplay, rate)
 	}
-	for _, prefix := range []string{factSnapshot, factRebuild, factReads, factChecked, factMemory} {
+	for _, prefix := range []string{factSnapshot, factPartitions, factRebuild, factReads, factChecked, factMemory} {
 		s.facts(prefix)
 	}
 }

@@ -15,6 +15,14 @@ func row(key h.Key, value string) h.Write     { return h.Write{Key: key, Value: 
 func put(ts h.TS, key, value string) h.Event  { return h.Put(ts, []byte(key), []byte(value)) }
 func checkpoint(ts h.TS) h.Event              { return h.Event{Type: h.Checkpoint, TS: ts} }
 
+// rolled makes the snapshot a rolling one, as well.
+func rolled(also func(*h.History)) func(*h.History) {
+	return func(x *h.History) {
+		x.Conns[snapshot].Rolling = true
+		also(x)
+	}
+}
+
 func snapshotRow(key h.Key, value string) h.Event {
 	return h.Event{Type: h.Row, Key: key, Value: val(value)}
 }
@@ -258,6 +266,11 @@ var badHistories = []struct {
 	{"snapshots", "a row is missing", edit(snapshot, 2, 1)},
 	{"snapshots", "rows are out of order", edit(snapshot, 0, 2, snapshotRow("bank/b", "6 x"), snapshotRow("bank/a", "4 x"))},
 	{"snapshots", "one that is cut short has skipped a row", edit(snapshot, 1, 6, snapshotRow("k", ""))},
+	{"snapshots", "a rolling one lacks a row", rolled(edit(snapshot, 2, 1))},
+	{"snapshots", "a rolling one repeats a row", rolled(edit(snapshot, 2, 0, snapshotRow("k", "")))},
+	{"snapshots", "a rolling one has a stale row", rolled(edit(snapshot, 2, 1, snapshotRow("k", "one")))},
+	{"snapshots", "a rolling one has a row after its end", rolled(edit(snapshot, 2, 2, checkpoint(30), snapshotRow("k", "")))},
+	{"snapshots", "a rolling one has a change before its row", rolled(edit(snapshot, 2, 0, h.Delete(40, []byte("k"))))},
 	{"snapshots", "a row is stale", edit(snapshot, 2, 1, snapshotRow("k", "one"))},
 	{"snapshots", "a row comes twice", edit(snapshot, 2, 0, snapshotRow("k", ""))},
 	{"snapshots", "a change comes among the rows", edit(snapshot, 3, 2, h.Delete(40, []byte("gone")), checkpoint(30))},

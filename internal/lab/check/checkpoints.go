@@ -52,6 +52,9 @@ func checkpointsIncrease(w *world, r *Result) {
 	for _, c := range w.conns {
 		last, mustEqual := c.From, c.Snapshot || c.Until == c.From
 		for _, e := range c.all(history.Checkpoint) {
+			if c.Snapshot && c.Rolling && c.Until != c.From { // It ends there only if it has let no change pass.
+				mustEqual = mustEqual && !e.Partial && e.TS == last
+			}
 			switch {
 			case r.expect(mustEqual && e.TS == last || !mustEqual && e.TS > last):
 			case mustEqual:
@@ -193,6 +196,10 @@ func digests(w *world, r *Result) {
 // short may lack only the keys after its last, since it is resumed from there.
 func snapshots(w *world, r *Result) {
 	for _, c := range w.conns {
+		if c.Snapshot && c.Rolling && c.Accepted {
+			rollingSnapshot(w, c, r)
+			continue
+		}
 		end, rows, last := c.snapshotEnd(), state{}, history.Key("")
 		for i, e := range c.all(history.Row) {
 			if !r.expect(i < end && e.Key > last) {
@@ -214,6 +221,30 @@ func snapshots(w *world, r *Result) {
 			if !cutShort && !r.expect(rows[key] == want[key]) {
 				r.explain("%s: the snapshot has %s = %s, want %s", c, key, rows[key], want[key])
 			}
+		}
+	}
+}
+
+// rollingSnapshot checks that the rows are the live keys as of the starting point, each once, before
+// any change of its key and before the first whole checkpoint. One that is cut short may lack the keys that have had no change.
+func rollingSnapshot(w *world, c *conn, r *Result) {
+	end, rows, want := c.snapshotEnd(), state{}, w.stateAt(c.From, c.Filter)
+	for i, e := range c.Events {
+		_, had := rows[e.Key]
+		switch {
+		case e.Type == history.Row:
+			if rows[e.Key] = e.Value; !r.expect(i < end && !had && e.Value == want[e.Key]) {
+				r.explain("%s got the row %s = %s twice, after its snapshot, or in place of %s", c, e.Key, e.Value, want[e.Key])
+			}
+		case e.Type == history.Change && !r.expect(rows[e.Key] == want[e.Key]):
+			r.explain("%s got %s before that key's row", c, positionOf(&e))
+		case e.Partial && !r.expect(i < end):
+			r.explain("%s got the partial checkpoint %d after a whole one", c, e.TS)
+		}
+	}
+	for _, key := range keysOf(rows, want) {
+		if end < len(c.Events) && !r.expect(rows[key] == want[key]) {
+			r.explain("%s: the snapshot has %s = %s, want %s", c, key, rows[key], want[key])
 		}
 	}
 }

@@ -46,8 +46,10 @@ func (c *conn) snapshotEnd() int {
 	if !c.Snapshot {
 		return -1
 	}
-	for i := range c.all(history.Checkpoint) {
-		return i
+	for i, e := range c.all(history.Checkpoint) {
+		if !e.Partial || !c.Rolling {
+			return i
+		}
 	}
 	return len(c.Events)
 }

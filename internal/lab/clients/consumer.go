@@ -83,6 +83,9 @@ func (w *Workload) startConsumers() {
 func (w *Workload) roam(ctx context.Context, dice *rand.Rand) {
 	c := &consumer{w: w, dice: dice, name: "roamer", library: oneIn(dice, 4), restless: oneIn(dice, 2)}
 	c.Request = history.Request{Filter: w.keys.filter(dice), ByKey: oneIn(dice, 3), Before: oneIn(dice, 3), Snapshot: oneIn(dice, 4)}
+	if oneIn(dice, 6) {
+		c.library, c.Snapshot, c.Rolling = true, true, true
+	}
 	now := w.anchored()
 	switch dice.IntN(8) {
 	case 0: // From a fresh timestamp.

@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
@@ -24,15 +25,31 @@ func (w *Workload) readLibrary(ctx context.Context, conn *history.Conn, receive 
 			conn.Ending = history.Rejected
 		}
 	}()
-	reader, err := w.feed.Read(ctx, libraryOptions(conn.Request))
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	conn.Accepted, conn.From = true, history.TS(reader.From())
-	for batch, err := range reader.Batches(ctx) {
+	// A rolling snapshot is also handed from one Reader to the next, as by a program that restarts.
+	for o, batches := libraryOptions(conn.Request), 2; ; batches += 3 {
+		reader, err := w.feed.Read(ctx, o)
 		if err != nil {
 			return err
+		}
+		if !conn.Accepted {
+			conn.Accepted, conn.From = true, history.TS(reader.From())
+		}
+		if !conn.Rolling {
+			batches = math.MaxInt
+		}
+		if ended, err := readBatches(ctx, reader, batches, receive); ended {
+			return err
+		}
+		o.From, o.History, o.Snapshot, o.Rolling = new(reader.Checkpoint()), reader.History(), false, false
+	}
+}
+
+// readBatches reads at most so many batches, and closes the reader.
+func readBatches(ctx context.Context, reader *client.Reader, limit int, receive func(history.Event)) (ended bool, _ error) {
+	defer reader.Close()
+	for batch, err := range reader.Batches(ctx) {
+		if err != nil {
+			return true, err
 		}
 		for c := range batch.All() {
 			switch {
@@ -45,14 +62,17 @@ func (w *Workload) readLibrary(ctx context.Context, conn *history.Conn, receive 
 			}
 		}
 		if c := batch.Checkpoint; c != nil {
-			receive(history.Event{Type: history.Checkpoint, TS: history.TS(c.TS), Count: c.Count, Digest: c.Digest})
+			receive(history.Event{Type: history.Checkpoint, TS: history.TS(c.TS), Count: c.Count, Digest: c.Digest, Partial: c.Partial})
+		}
+		if limit--; limit == 0 {
+			return false, nil
 		}
 	}
-	return nil
+	return true, nil
 }
 
 func libraryOptions(r history.Request) client.Options {
-	o := client.Options{Before: r.Before, Snapshot: r.Snapshot, Consumer: r.Consumer,
+	o := client.Options{Before: r.Before, Snapshot: r.Snapshot, Rolling: r.Snapshot && r.Rolling, Consumer: r.Consumer,
 		Keys: client.Keys{Start: []byte(r.Start), End: []byte(r.End),
 			Partition: client.Partition{Index: uint32(r.Partition), Of: uint32(r.Partitions)}}}
 	for _, prefix := range r.Prefixes {

@@ -77,6 +77,7 @@ type Request struct {
 	ByKey    bool   `json:",omitzero"`
 	Before   bool   `json:",omitzero"`
 	Snapshot bool   `json:",omitzero"`
+	Rolling  bool   `json:",omitzero"` // The kind of Snapshot.
 	Consumer string `json:",omitzero"`
 }
 
@@ -141,6 +142,8 @@ type Event struct {
 	// that arrived.
 	Digest uint64 `json:"digest,omitzero"`
 	Count  uint64 `json:"count,omitzero"`
+	// Partial marks a checkpoint amid a rolling snapshot.
+	Partial bool `json:"partial,omitzero"`
 	// At is when a checkpoint arrived.
 	At time.Duration `json:"at,omitzero"`
 }

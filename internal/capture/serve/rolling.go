@@ -1,0 +1,262 @@
+package serve
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// maxQueuedBytes of changes share one round trip to the stores, for the rows that they replaced.
+const maxQueuedBytes = 1 << 20
+
+// A rolling snapshot sends the rows as of one timestamp, and all changes after it, without needing that timestamp to
+// stay above the horizon. It sweeps the stores for a turn, lets the changes catch up with the present, and sweeps on.
+//
+// A sweep reads at the feed's checkpoint, and leaves out the keys that have changed since the snapshot's timestamp.
+// The row of such a key is the value that its first change replaced, and is sent just before that change.
+// So each row comes once, by whichever gets to its key first. See journal/rolling-snapshots.md.
+type rolling struct {
+	*feed
+	at       resumePoint
+	meter    *milestones
+	measured client.Progress
+	// overdue says that the turn is to end after one swath.
+	overdue bool
+
+	// Changes wait here until the rows that they replaced have been looked up.
+	queue       []client.Batch
+	queuedBytes int
+	queuedAt    time.Time
+	// repeatsThrough is the last row that the reader had before it resumed, until the changes have brought that again.
+	// Checkpoints are withheld meanwhile, since the reader holds rows of later changes.
+	repeatsThrough []byte
+	withheld       change.Sum
+}
+
+// sendRolling returns once every row has been sent. If the checkpoint has moved, it leaves the first whole one to the ordinary feed.
+func (f *feed) sendRolling(ctx context.Context) error {
+	at, err := f.req.resumePoint()
+	if err != nil {
+		return err
+	}
+	if err := f.lookBack(ctx, f.evidenceFromStores); err != nil {
+		return err
+	}
+	s := &rolling{feed: f, at: at, meter: f.newMilestones()}
+	if err := s.findRepeats(ctx); err != nil {
+		return err
+	}
+	// A reader that never stays for a whole turn would otherwise keep its checkpoint for ever.
+	s.overdue = f.req.From == at.until && s.present().Sub(at.until) > f.cfg.ScanTurn/5
+	for turns := f.newTurns(); !s.at.left.Empty(); s.overdue = false {
+		if err := s.catchUp(ctx); err != nil {
+			return err
+		}
+		if _, err := turns.take(ctx, func(turn context.Context, send func(func() error) error) (bool, error) {
+			return s.sweep(ctx, turn, send)
+		}); err != nil {
+			return err
+		}
+		if present := s.present(); present > s.at.until && !s.at.left.Empty() {
+			s.at.until = present
+			if err := s.announce(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	s.measured.RangesDone, s.measured.Fraction = s.measured.Ranges, 1
+	if err := s.announce(ctx); err != nil || s.at.ts < s.at.until && s.at.until < f.req.Until {
+		return err
+	}
+	return f.send(ctx, client.Batch{Checkpoint: &client.Checkpoint{TS: s.at.until, History: f.withPermit(f.history())}})
+}
+
+// present returns how far the changes can catch up. The checkpoint at Until ends the feed, so that must follow every row.
+func (s *rolling) present() timestamp.TS {
+	return min(s.Server.checkpoint(s.req.Keys), max(s.req.Until, 1)-1)
+}
+
+// announce tells the reader its position, before anything that the position promises is sent.
+func (s *rolling) announce(ctx context.Context) error {
+	p := s.measured
+	p.Resume, p.Rows = s.at.encode(&s.req), s.at.rows
+	return s.send(ctx, client.Batch{Progress: &p, History: s.withPermit(s.history())})
+}
+
+var errOverdue = errors.New("the changes must catch up")
+
+// sweep is the snapshot's rowReader.
+func (s *rolling) sweep(ctx, turn context.Context, send func(func() error) error) (advanced bool, _ error) {
+	err := s.cfg.History.Sweep(turn, backfill.Keys{Set: s.at.left, Partition: s.req.Partition}, s.at.ts, s.at.until, func(swath backfill.Swath) error {
+		advanced = true
+		if err := send(func() error { return s.sendSwath(ctx, swath) }); err != nil || !s.overdue {
+			return err
+		}
+		return errOverdue
+	})
+	if errors.Is(err, errOverdue) {
+		return true, nil
+	}
+	return advanced, err
+}
+
+func (s *rolling) sendSwath(ctx context.Context, swath backfill.Swath) error {
+	blocks := slices.DeleteFunc(swath.Rows, func(rows change.Block) bool { return len(rows) == 0 })
+	due := s.meter.due(ctx)
+	if due {
+		s.measured = s.meter.inAnyOrder(s.at.left, s.at.bytes)
+	}
+	if s.at.next, _ = span.Union(swath.Spans...); due || len(blocks) > 0 {
+		if err := s.announce(ctx); err != nil {
+			return err
+		}
+	}
+	for _, rows := range blocks {
+		if err := s.sendRows(ctx, rows); err != nil {
+			return err
+		}
+	}
+	s.at.left, s.at.next = swath.Left, noKeys
+	return nil
+}
+
+func (s *rolling) sendRows(ctx context.Context, rows change.Block) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	for range rows.Records() {
+		s.at.rows++
+	}
+	s.at.bytes += uint64(len(rows))
+	return s.sendNow(ctx, client.Batch{Rows: rows})
+}
+
+// findRepeats is for a reader that resumes amid changes. Its last row came with a change that is still to be repeated, unless the key has changed by now.
+func (s *rolling) findRepeats(ctx context.Context) error {
+	last := s.req.snapshotAfter
+	if len(last) == 0 || s.req.From == s.at.until {
+		return nil
+	}
+	return s.cfg.History.Sweep(ctx, backfill.Keys{Set: span.Only(span.Key(last))}, s.at.ts, s.req.From, func(swath backfill.Swath) error {
+		if len(slices.Concat(swath.Rows...)) > 0 {
+			s.repeatsThrough = last
+		}
+		return nil
+	})
+}
+
+// catchUp sends the changes that have been announced, in commit order, each after the row that it replaced.
+func (s *rolling) catchUp(ctx context.Context) error {
+	f := s.feed
+	if s.at.since = s.at.until; timestamp.TS(f.checkpoint.Load()) == s.at.until {
+		return nil
+	}
+	defer f.hold(maxQueuedBytes)()
+	until, order := f.req.Until, f.req.Order
+	f.req.Until, f.req.Order, f.detain = s.at.until, cursor.ByCommit, s.enqueue
+	defer func() { f.req.Until, f.req.Order, f.detain = until, order, nil }()
+	if err := f.sendRest(ctx); err != nil {
+		return err
+	}
+	if err := s.flush(ctx); err != nil || s.repeatsThrough == nil {
+		return err
+	}
+	return diverged("the change that came with the row snapshot_after is gone, if that was indeed the last row received")
+}
+
+func (s *rolling) enqueue(ctx context.Context, b client.Batch) error {
+	if len(s.queue) == 0 {
+		s.queuedAt = time.Now()
+	}
+	const checkpointBytes = 256
+	s.queue = append(s.queue, client.Batch{Changes: slices.Clone(b.Changes), Before: slices.Clone(b.Before), Checkpoint: b.Checkpoint})
+	if s.queuedBytes += size(b) + checkpointBytes; s.queuedBytes < maxQueuedBytes && time.Since(s.queuedAt) < s.cfg.Heartbeat/pulsesPerHeartbeat {
+		return nil
+	}
+	return s.flush(ctx)
+}
+
+// flush sends the queue, each batch after its rows.
+func (s *rolling) flush(ctx context.Context) error {
+	queue := s.queue
+	s.queue, s.queuedBytes = nil, 0
+	var unswept []change.Record
+	counts := make([]int, len(queue)) // How many of those each batch has.
+	for i, b := range queue {
+		for r := range b.Changes.Records() {
+			if s.at.left.Contains(r.Key()) {
+				unswept = append(unswept, r)
+				counts[i]++
+			}
+		}
+	}
+	var values [][]byte // Of the first of unswept.
+	for i, b := range queue {
+		for counts[i] > 0 {
+			if len(values) == 0 {
+				var err error
+				if values, err = s.originals(ctx, unswept); err != nil {
+					return err
+				}
+			}
+			n := min(counts[i], len(values))
+			if err := s.sendRows(ctx, s.rowsOf(unswept[:n], values[:n])); err != nil {
+				return err
+			}
+			unswept, values, counts[i] = unswept[n:], values[n:], counts[i]-n
+		}
+		if err := s.sendNow(ctx, s.asPartial(b)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// originals returns, for one or more of the first changes, the snapshot's value that each replaced, or nil.
+func (s *rolling) originals(ctx context.Context, changes []change.Record) ([][]byte, error) {
+	for {
+		n := min(len(changes), s.previousAtOnce)
+		values, err := s.askStores(ctx, nil, func(turn context.Context) ([][]byte, error) {
+			return s.cfg.History.Originals(turn, changes[:n], s.at.ts)
+		})
+		if !errors.Is(err, backfill.ErrTooLarge) {
+			s.previousAtOnce = min(2*s.previousAtOnce, maxPreviousAtOnce)
+			return values, err
+		}
+		s.previousAtOnce = max(n/4, 1)
+	}
+}
+
+func (s *rolling) rowsOf(changes []change.Record, originals [][]byte) (rows change.Block) {
+	for i, value := range originals {
+		switch key := changes[i].Key(); {
+		case value == nil:
+		case s.repeatsThrough == nil:
+			rows = rows.Append(change.Change{TS: s.at.ts, Key: key, Value: value})
+		case bytes.Equal(key, s.repeatsThrough):
+			s.repeatsThrough = nil
+		}
+	}
+	return rows
+}
+
+func (s *rolling) asPartial(b client.Batch) client.Batch {
+	if b.Checkpoint == nil {
+		return b
+	}
+	c := *b.Checkpoint
+	c.Sum, c.Partial = c.Plus(s.withheld), true
+	if b.Checkpoint, s.withheld = &c, (change.Sum{}); s.repeatsThrough != nil {
+		b.Checkpoint, s.withheld = nil, c.Sum
+	}
+	return b
+}
