@@ -38,6 +38,7 @@ func TestContract(t *testing.T) {
 			run("ChangedSettingsAreRefused", "settings", changedSettings)
 			run("ClusterIsRestoredOrReplaced", "restored", clusterIsRestoredOrReplaced)
 			run("RestoreLosesOnePartitionsPosition", "half", restoreLosesOnePartitionsPosition)
+			run("LoadOutlastsItsSnapshot", "long", loadOutlastsItsSnapshot)
 			run("ResumePointTooOld", "old", resumePointTooOld) // Last, since it raises the horizon.
 		})
 	}
@@ -50,6 +51,9 @@ type trial struct {
 	name   string
 	from   client.Timestamp
 	load   workload
+	// If the horizon has passed from, collected is the sum of the changes between the two.
+	horizon   client.Timestamp
+	collected client.Sum
 }
 
 // begin fills the store, keeps writing to it, and picks the snapshot's timestamp.
@@ -88,9 +92,9 @@ func (t *trial) finish(sinks ...*process) {
 		s.signal(syscall.SIGTERM)
 		s.expectExit(t, 0, "")
 	}
-	audit, err := t.lab.feed.Audit(t.Context(), t.from, until, client.Keys{Prefix: []byte(t.name + "/")})
+	audit, err := t.lab.feed.Audit(t.Context(), max(t.from, t.horizon), until, client.Keys{Prefix: []byte(t.name + "/")})
 	must(t, err)
-	if audit.Count == 0 {
+	if audit = audit.Plus(t.collected); audit.Count == 0 {
 		t.Fatal("nothing was committed, so the case proves nothing")
 	}
 	// Once more, to end whatever a stopped copy left open, and to see that a repeat adds nothing.

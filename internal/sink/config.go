@@ -160,13 +160,17 @@ func (j *job) checkOrders(p Progress) error {
 
 // options asks the feed for the first of p's loads, or for the changes if p has no load.
 func (j *job) options(p Progress) client.Options {
+	if p.Loading {
+		return j.loadOptions(p)
+	}
+	return j.changeOptions(p)
+}
+
+// changeOptions asks the feed for the changes above p's checkpoint.
+func (j *job) changeOptions(p Progress) client.Options {
 	o := client.Options{From: new(p.Checkpoint), History: p.History, Until: j.cfg.Until, Keys: j.cfg.Keys, Before: j.readsBefore(), Consumer: j.cfg.Consumer(), Sink: true}
 	if j.needs.KeyOrder {
 		o.Order = client.KeyOrder
-	}
-	if p.Loading {
-		o.Until, o.Snapshot, o.SnapshotAfter = o.From, true, p.LoadedThrough
-		o.Keys = j.cfg.KeysOf(func(table string) bool { return slices.Contains(p.Loads[0].Tables, table) })
 	}
 	return o
 }

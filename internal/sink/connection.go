@@ -181,7 +181,7 @@ func (r *runner) copyLoad(ctx context.Context, w Writer, p Progress) (_ Progress
 		return p, err
 	}
 	r.cfg.Log.Info("loading a snapshot", "tables", strings.Join(p.Loads[0].Tables, ","), "again", p.Resending())
-	return r.pump(ctx, w, p, earlyChanges{})
+	return r.pumpLoad(ctx, w, p)
 }
 
 // copyChanges follows the feed from p's checkpoint. It returns nil only at Config.Until.
@@ -190,19 +190,28 @@ func (r *runner) copyChanges(ctx context.Context, w Writer, p Progress) (err err
 	if p, err = r.deadLetters.replay(ctx, w, p, r.commit); err != nil {
 		return err
 	}
-	for r.cfg.Until == nil || p.Checkpoint < *r.cfg.Until {
-		early, err := r.early.findEarly(ctx, w, r.cfg.Keys.Partition, p)
-		if err != nil {
-			return err
-		}
-		if p, err = r.pump(ctx, w, p, early); err != nil {
-			return err
-		}
-		if early.until == nil {
-			break
-		}
+	if p, err = r.pumpChanges(ctx, w, p, r.cfg.Until); err != nil {
+		return err
 	}
 	return r.partitions.finish(ctx, w, p, r.commit)
+}
+
+// pumpChanges moves the changes from p's checkpoint up to until, or for ever if that is nil.
+func (r *runner) pumpChanges(ctx context.Context, w Writer, p Progress, until *client.Timestamp) (Progress, error) {
+	for until == nil || p.Checkpoint < *until {
+		early, err := r.early.findEarly(ctx, w, r.cfg.Keys.Partition, p)
+		if err != nil {
+			return p, err
+		}
+		s := stretch{Options: r.changeOptions(p), early: early}
+		if s.Until = until; early.until != nil && (until == nil || *early.until < *until) {
+			s.Until = early.until
+		}
+		if p, err = r.pump(ctx, w, p, s); err != nil || s.Until == until {
+			return p, err
+		}
+	}
+	return p, nil
 }
 
 // firstProgress chooses where to begin, and makes sure that the feed will
@@ -255,6 +264,7 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 	if p, err = r.discards.noteDiscards(ctx, p, len(givenUp) > 0); err != nil {
 		return p, err
 	}
+	p = p.withRequirements()
 	if err := w.Commit(ctx, p); err != nil {
 		return p, err
 	}

@@ -86,7 +86,7 @@ func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit c
 // gatherEvidence gives p a history that covers all its keys, before a load's first row. The history so far may be that
 // of a feed's start, or lack the keys of a table that has been added.
 func (ld *loads) gatherEvidence(ctx context.Context, w Writer, p Progress, commit commitFunc) (Progress, error) {
-	if p.LoadedThrough != nil {
+	if p.LoadBegun() {
 		return p, nil
 	}
 	history, err := ld.source.historyWithEvidence(ctx, p.Checkpoint, p.History)
@@ -114,7 +114,7 @@ func (ld *loads) abandonResends(ctx context.Context, w Writer, p Progress, commi
 	if !isBelowHorizon(refusal, p.Checkpoint) {
 		return nil
 	}
-	p.Loading, p.Loads, p.LoadedThrough = false, nil, nil
+	p.Loading, p.Loads, p.LoadPlace, p.LoadedThrough = false, nil, nil, nil
 	p.Abandons, ld.abandoned = true, true
 	if _, err := commit(ctx, w, p); err != nil {
 		ld.cfg.Log.Warn("the resend may not have been given up; start the sink again", "error", err)

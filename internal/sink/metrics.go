@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	changes, refused, reconnects prometheus.Counter
-	checkpoint                   prometheus.Gauge
+	changes, refused, reconnects   prometheus.Counter
+	checkpoint, loadRows, loadLeft prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -23,5 +23,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "rangefeed_sink_checkpoint_timestamp_seconds",
 			Help: "The time of the checkpoint stored in the destination. Zero during the first load.",
 		}),
+		loadRows: with.NewGauge(prometheus.GaugeOpts{Name: "rangefeed_sink_load_rows", Help: "About how many rows the load that is under way has had, over all runs."}),
+		loadLeft: with.NewGauge(prometheus.GaugeOpts{Name: "rangefeed_sink_load_left_seconds", Help: "An estimate of the time that the load has left. Zero if there is none."}),
 	}
 }

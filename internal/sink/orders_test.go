@@ -75,7 +75,7 @@ func TestResendAmidALoadSendsEveryRow(t *testing.T) {
 			}
 			cfg.Resend = []string{"test"}
 		}
-		if m.progress.LoadedThrough == nil {
+		if !m.progress.LoadBegun() {
 			t.Fatalf("stopped at %+v, which is not inside a load", m.progress)
 		}
 		m.log = nil

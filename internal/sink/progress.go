@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"bytes"
 	"encoding/json"
 	"slices"
 
@@ -25,7 +24,7 @@ type Progress struct {
 	Owner    string `json:"owner"`    // The instance that may write.
 	Settings string `json:"settings"` // What was asked of the feed and the destination.
 
-	// Requires names what a build must know to go on from here. This one knows no such names.
+	// Requires names what a build must know to go on from here.
 	Requires []string `json:"requires,omitempty"`
 	// TakenOver is the checkpoint at which the progress came from the earlier format. Up to there, discards and Unloaded are not recorded.
 	TakenOver *client.Timestamp `json:"taken_over,omitempty"`
@@ -71,7 +70,7 @@ type Progress struct {
 	// Start is where the sink's changes begin, exclusive.
 	Start client.Timestamp `json:"start"`
 	// Checkpoint says that the destination holds all changes at or below it,
-	// unless Loading.
+	// and unless Loading, all rows.
 	Checkpoint client.Timestamp `json:"checkpoint"`
 	// History is the checkpoint's. With it, a cluster that does not hold what the
 	// destination was given refuses to go on.
@@ -82,11 +81,12 @@ type Progress struct {
 	AllHeld  client.Timestamp `json:"all_held,omitempty"`
 	// Excused is an acknowledgement that lay above the checkpoint, though the destination had lost nothing. See checkAcknowledged.
 	Excused client.Timestamp `json:"excused,omitempty"`
-	// Loading means that there are Loads to do, in their order. The first is in
-	// as far as the key LoadedThrough, inclusive.
-	Loading       bool   `json:"loading,omitempty"`
-	Loads         []Load `json:"loads,omitempty"`
-	LoadedThrough []byte `json:"loaded_through,omitempty"`
+	// Loading means that there are Loads to do, in their order. The first is in as far as LoadPlace.
+	// One that an earlier release began is read in key order, and is in as far as LoadedThrough, inclusive.
+	Loading       bool       `json:"loading,omitempty"`
+	Loads         []Load     `json:"loads,omitempty"`
+	LoadPlace     *LoadPlace `json:"load_place,omitempty"`
+	LoadedThrough []byte     `json:"loaded_through,omitempty"`
 	// Abandons tells a Writer that this commit gives the stored loads up, and does not finish them.
 	Abandons bool `json:"-"`
 
@@ -110,9 +110,9 @@ func (p Progress) awaitsLoad(t *tables.Table) bool {
 	return t != nil && slices.ContainsFunc(p.Loads, func(l Load) bool { return slices.Contains(l.Tables, t.Name) })
 }
 
-// LoadsAhead returns the loads that have yet to pass a key.
+// LoadsAhead returns the loads that have yet to pass the key of a dead letter.
 func (p Progress) LoadsAhead(key []byte) []Load {
-	if len(p.Loads) > 0 && p.LoadedThrough != nil && bytes.Compare(key, p.LoadedThrough) <= 0 {
+	if len(p.Loads) > 0 && p.loadHasPassed(key) {
 		return p.Loads[1:]
 	}
 	return p.Loads

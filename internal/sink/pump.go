@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,16 +21,27 @@ const (
 	siblingInterval = 2 * time.Second
 )
 
-// pump moves one load, or else the changes, from the feed to w. It commits when the cutter says so.
-func (r *runner) pump(ctx context.Context, w Writer, p Progress, early earlyChanges) (Progress, error) {
-	o := r.options(p)
-	o.Until = cmp.Or(early.until, o.Until)
-	feed, err := r.source.read(ctx, o)
+// A stretch is what one call of pump reads: rows if it has Snapshot, and otherwise changes.
+type stretch struct {
+	client.Options
+	early earlyChanges
+	meter *loadMeter
+	// enough, if not nil, says of a progress that the pump is to commit it and stop.
+	enough func(Progress) bool
+}
+
+// pump moves a stretch from the feed to w. It commits when the cutter says so.
+func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Progress, error) {
+	early := s.early
+	feed, err := r.source.read(ctx, s.Options)
 	if err != nil {
 		return p, Fatal(err)
 	}
 	defer feed.Close()
-	cut := &cutter{next: p, stored: p.Checkpoint, keyOrder: r.needs.KeyOrder, interval: r.cfg.Interval, last: time.Now()}
+	cut := &cutter{next: p, loads: s.Snapshot, stored: p.Checkpoint, keyOrder: r.needs.KeyOrder, interval: r.cfg.Interval, last: time.Now()}
+	if s.Rolling {
+		cut.place = new(p.loadPlace())
+	}
 	open := &openCommit{limit: r.commits, needs: &r.needs}
 	var changes []client.Change
 	reported, looked := time.Now(), time.Now()
@@ -44,11 +54,20 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, early earlyChan
 		if r.reporter.isSuperseded() {
 			return p, errSuperseded
 		}
+		if s.Snapshot {
+			b.Changes = nil
+		}
+		if s.Rolling && b.Progress != nil {
+			s.meter.note(*b.Progress)
+		}
 		changes = slices.AppendSeq(changes[:0], b.All())
 		cut.wrote(b, changes)
+		endsLoad := len(cut.next.Loads) < len(p.Loads)
+		// Enough is asked only at a progress, since that follows the last of a run of checkpoints.
+		ended = ended || endsLoad || s.enough != nil && b.Progress != nil && s.enough(cut.next)
 		early.brought(changes)
 		changes = r.withhold(changes, w)
-		if p.loadsOnlySome() { // Tables may share a prefix.
+		if s.Snapshot && p.loadsOnlySome() { // Tables may share a prefix.
 			changes = slices.DeleteFunc(changes, func(c client.Change) bool {
 				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)
 			})
@@ -59,7 +78,6 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, early earlyChan
 		}
 		if due := cut.due(time.Now()); !due.IsZero() && (ended || open.isFull() || !time.Now().Before(due)) {
 			// The end of a load fixes its table's columns, which another partition may have corrected.
-			endsLoad := len(cut.next.Loads) < len(p.Loads)
 			if endsLoad || time.Since(looked) >= siblingInterval {
 				if err := w.CheckSiblings(ctx); err != nil {
 					return p, err
@@ -107,6 +125,8 @@ func nextBefore(ctx context.Context, feed reader, deadline time.Time) (client.Ba
 type cutter struct {
 	keyOrder bool
 	interval time.Duration
+	loads    bool       // Whether it is given rows.
+	place    *LoadPlace // That of a rolling snapshot.
 
 	next    Progress         // What a commit would store.
 	atCut   bool             // Whether next is new, and describes all that was written.
@@ -118,26 +138,36 @@ type cutter struct {
 func (c *cutter) wrote(b client.Batch, changes []client.Change) {
 	c.changes += len(changes)
 	switch {
+	case c.loads:
+		c.wroteRows(b, changes)
 	case b.Checkpoint != nil:
-		c.atCut, c.next.Checkpoint = true, b.Checkpoint.TS
-		c.noteHistory(b.Checkpoint.History)
-		if c.next.Loading {
-			c.next.Loading, c.next.Loads, c.next.LoadedThrough = len(c.next.Loads) > 1, c.next.Loads[1:], nil
-		}
-	case len(changes) == 0:
-	case c.next.Loading:
-		c.atCut, c.next.LoadedThrough = true, slices.Clone(changes[len(changes)-1].Key)
-		c.noteHistory(b.History)
-	case !c.keyOrder:
+		c.atCut, c.next.Checkpoint, c.next.History = true, b.Checkpoint.TS, b.Checkpoint.History
+	case len(changes) > 0 && !c.keyOrder:
 		// These lie above the checkpoint, and would be written again after a
 		// restart. A destination that asks for key order does not mind that.
 		c.atCut = false
 	}
 }
 
-// noteHistory passes over the history of a load of only some tables, which says nothing of the others' keys.
-func (c *cutter) noteHistory(history string) {
-	if !c.next.loadsOnlySome() {
+func (c *cutter) wroteRows(b client.Batch, rows []client.Change) {
+	switch p := &c.next; {
+	case b.Checkpoint != nil && !b.Checkpoint.Partial:
+		c.noteHistory(b.Checkpoint.TS, b.Checkpoint.History)
+		c.atCut, p.Loading, p.Loads, p.LoadPlace, p.LoadedThrough = true, len(p.Loads) > 1, p.Loads[1:], nil, nil
+	case c.place != nil:
+		if c.place.pass(b, rows); len(rows) > 0 || b.Checkpoint != nil || b.Progress != nil && p.LoadBegun() {
+			c.atCut, p.LoadPlace = true, new(*c.place)
+			c.noteHistory(c.place.From, c.place.History)
+		}
+	case len(rows) > 0:
+		c.atCut, p.LoadedThrough = true, slices.Clone(rows[len(rows)-1].Key)
+		c.noteHistory(p.Checkpoint, b.History)
+	}
+}
+
+// noteHistory takes a load's history if it is the checkpoint's. It passes over that of only some tables, which says nothing of the others' keys.
+func (c *cutter) noteHistory(ts client.Timestamp, history string) {
+	if ts == c.next.Checkpoint && !c.next.loadsOnlySome() {
 		c.next.History = history
 	}
 }

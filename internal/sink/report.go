@@ -76,6 +76,12 @@ func (r *reporter) noteDeadLetter() {
 	r.report.DeadLetterAt = time.Now()
 }
 
+func (r *reporter) noteLoad(load *client.SinkLoad) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Load = load
+}
+
 func (r *reporter) noteLength(length uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

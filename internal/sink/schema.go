@@ -112,8 +112,7 @@ func (cfg Config) checkOperations(s Schema) error {
 	return nil
 }
 
-// A Load is a snapshot of some tables, at the sink's checkpoint. The checkpoint
-// stands still until it is in, so its rows and the changes meet exactly.
+// A Load is a snapshot of some tables, as of the checkpoint that the sink has when it begins. So its rows and the changes meet exactly.
 type Load struct {
 	Tables []string `json:"tables"`
 	// Again says that the destination has been sent these tables before.
@@ -138,6 +137,12 @@ func (p Progress) Unanswered(table string) bool {
 	return !begun || p.firstLoad(table) >= 0
 }
 
+// Unused reports whether a table has never been complete, and its first load has let no changes pass. Its definition may then still be corrected.
+func (p Progress) Unused(table string) bool {
+	since, begun := p.Since[table]
+	return !begun || p.Unanswered(table) && (p.LoadPlace == nil || since >= p.Checkpoint)
+}
+
 // Without returns p as if the table had never been begun, for a destination that has
 // lost it. If it is still in the file it then gets a first snapshot, as one does that is added.
 func (p Progress) Without(table string) Progress {
@@ -152,7 +157,7 @@ func (p Progress) Without(table string) Progress {
 		if len(l.Tables) > 0 {
 			p.Loads = append(p.Loads, l)
 		} else if i == 0 {
-			p.LoadedThrough = nil
+			p.LoadPlace, p.LoadedThrough = nil, nil
 		}
 	}
 	p.Loading = len(p.Loads) > 0
@@ -184,7 +189,7 @@ func (p *Progress) noteRecords(set *tables.Set, changes []client.Change) {
 
 // hasRows reports whether any of a table's rows may have been committed.
 func (p Progress) hasRows(table string) bool {
-	return !p.Unanswered(table) || p.firstLoad(table) == 0 && p.LoadedThrough != nil
+	return !p.Unanswered(table) || p.firstLoad(table) == 0 && p.LoadBegun()
 }
 
 // adopt returns p under a schema that has passed checkEdit, with the loads that
@@ -217,7 +222,7 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 		}
 		// A load that has passed some keys does not meet an order to send them all, even if the same order began it.
 		ahead := p.Loads
-		if p.LoadedThrough != nil && len(ahead) > 0 {
+		if p.LoadBegun() && len(ahead) > 0 {
 			ahead = ahead[1:]
 		}
 		pending := slices.ContainsFunc(ahead, func(l Load) bool { return slices.Contains(l.Tables, table) })

@@ -134,7 +134,7 @@ func TestTableThatIsAddedInALoadIsInTheHistoryBeforeItsFirstRow(t *testing.T) {
 		cfg.Tables, cfg.Until = m.tables, new(first)
 		life, kill := context.WithTimeout(t.Context(), 3500*time.Millisecond)
 		defer kill()
-		if _ = f.run(life, m, cfg); m.progress.LoadedThrough == nil {
+		if _ = f.run(life, m, cfg); !m.progress.LoadBegun() {
 			t.Fatalf("stopped at %+v, which is not inside the snapshot", m.progress)
 		}
 

@@ -18,6 +18,8 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // The scripted feed has rows "row/0" to "row/9" at timestamp first. Each later
@@ -76,6 +78,11 @@ func (f *scriptedFeed) read(_ context.Context, o client.Options) (reader, error)
 		s.feed, s.batches = &scriptedFeed{}, []client.Batch{{Rows: block(*o.From, string(o.Keys.Start))}}
 		return s, nil
 	}
+	if o.Rolling && o.SnapshotResume == "" {
+		all := pb.BoundsOf(span.Set{})
+		resume := &pb.FeedResume{Left: all, Next: all}
+		s.batches = append(s.batches, client.Batch{Progress: &client.Progress{Resume: resume.Text()}, History: historyAt(*o.From)})
+	}
 	if o.Snapshot {
 		for i := range 10 {
 			if key := fmt.Sprint("row/", i); key > string(o.SnapshotAfter) {
@@ -102,6 +109,9 @@ type script struct {
 
 func (s *script) Next(ctx context.Context) (client.Batch, error) {
 	next := time.After(400 * time.Millisecond)
+	if len(s.batches) > 0 && s.batches[0].Progress != nil {
+		next = time.After(0) // It comes together with the first row.
+	}
 	if len(s.batches) == 0 {
 		if s.ends {
 			return client.Batch{}, io.EOF

@@ -70,9 +70,10 @@ func (s *source) batches(ctx context.Context, o client.Options) iter.Seq2[client
 // and returns the time of the last such line or checkpoint.
 func (s *source) logProgress(b client.Batch, reported time.Time) time.Time {
 	switch {
+	case b.Progress != nil && b.Progress.Resume != "": // A loadMeter logs it.
 	case b.Progress != nil && time.Since(reported) >= loadReportInterval:
 		s.log.Info("loading the snapshot", "ranges", fmt.Sprintf("%d of %d", b.Progress.RangesDone, b.Progress.Ranges))
-	case b.Checkpoint != nil:
+	case b.Checkpoint != nil && !b.Checkpoint.Partial:
 	case b.Heartbeat != nil && time.Since(reported) >= waitReportInterval:
 		s.log.Warn("waiting for the feed", "held_by", b.Heartbeat.String())
 	default:

@@ -23,7 +23,13 @@ func hasLoad(p sink.Progress, table string) bool {
 
 // hasBegunRows reports whether a table's first snapshot is unfinished, and has got as far as its keys.
 func hasBegunRows(p sink.Progress, t *tables.Table) bool {
-	return p.Unanswered(t.Name) && p.LoadedThrough != nil && slices.Contains(p.Loads[0].Tables, t.Name) && bytes.Compare(p.LoadedThrough, t.Prefix) >= 0
+	if !p.Unanswered(t.Name) || !p.LoadBegun() || !slices.Contains(p.Loads[0].Tables, t.Name) {
+		return false
+	}
+	if p.LoadPlace != nil {
+		return !slices.Contains(p.Blank, t.Name) && !slices.Contains(p.Empty, t.Name)
+	}
+	return bytes.Compare(p.LoadedThrough, t.Prefix) >= 0
 }
 
 // checkCorrections refuses to change what a column means once a partition has committed envelopes that have it, as the other

@@ -44,7 +44,7 @@ func (w *writer) resumeDigests(stored progressRecord) {
 func (w *writer) followLoads(p sink.Progress) {
 	for i, load := range p.Loads {
 		for _, t := range w.topics {
-			if slices.Contains(load.Tables, t.table.Name) && (i > 0 || p.LoadedThrough == nil) {
+			if slices.Contains(load.Tables, t.table.Name) && (i > 0 || !p.LoadBegun()) {
 				t.rows.sum, t.rows.known = 0, i == 0 && w.cfg.Debezium
 			}
 		}

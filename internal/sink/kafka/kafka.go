@@ -138,6 +138,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	}
 	w.stored, w.owed, w.openedAt = last.Progress, last.Owed, last.offset
 	w.resumeDigests(last)
+	w.resumeCounts(last)
 	if f, ok := w.format.(*debeziumFormat); ok {
 		f.oneKeyField = d.cfg.Schemas && (last.Version == 0 || last.oneKeyField)
 	}

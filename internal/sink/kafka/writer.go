@@ -281,7 +281,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		first := !p.Unanswered(name) && (w.stored.Unanswered(name) && w.stored.Loading || slices.Contains(w.owed, name))
 		if first && hasLoad(p, name) {
 			owed = append(owed, name)
-		} else if first || !p.Loading && p.Checkpoint > w.stored.Checkpoint {
+		} else if first || !hasLoad(p, name) && p.Checkpoint > w.stored.Checkpoint {
 			for _, l := range p.Letters {
 				if l.Table == t.table.Name {
 					t.lacks.DeadLetters++
@@ -303,6 +303,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
 	record.Owed, record.Starts, record.Placed, record.Receipts = owed, w.starts, true, map[string][]receipt{}
+	record.Uncounted = w.uncounted()
 	for _, t := range w.written() {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
 		_, _, record.Receipts[t.name] = t.receipts.now()

@@ -188,8 +188,8 @@ func (w *writer) objectTo(r rule) string {
 	switch {
 	case w.session.Partition.Of > 1:
 		return "it ties rows together, and each partition applies its rows at its own pace; drop it, or use a sink without partitions"
-	case r.Foreign && (w.stored.Version == 0 || w.stored.Loading && w.stored.Checkpoint == w.stored.Start):
-		return "the snapshot is loaded in several transactions, in the order of its keys; drop it, and add it once the snapshot is in"
+	case r.Foreign && (w.stored.Version == 0 || w.stored.LoadsFromStart()):
+		return "the snapshot is loaded in several transactions, in no order; drop it, and add it once the snapshot is in"
 	case r.Foreign && !r.Deferrable:
 		return "it is checked row by row, and a transaction may write the two rows in either order; declare it DEFERRABLE, and without RESTRICT"
 	case r.Foreign && w.session.DeadLetters:
