@@ -142,6 +142,7 @@ type betrayal struct {
 	key                 []byte
 	victim, peer, rival *machine
 	undos               []func()
+	copies              []*disk // Of the victim's disk, oldest first.
 }
 
 // betrayAParting then starts the victim from the oldest disk that control admits, and lets it meet only the rival.
@@ -157,8 +158,7 @@ func (a *actor) betrayAParting() {
 	if !a.mayLoseDisk(m) {
 		return
 	}
-	copies := []*disk{m.disk.Crash(0)}
-	m.onParting = func() { copies = append(copies, m.disk.Crash(0)) }
+	m.onParting = b.copyDisk
 	m.unheard++
 	pick(a.world, b.meetAgain, b.runOnAfterAStop, b.moveToAStranger, b.commitAndPart, b.outrunTheLeadersDisk, b.commitInTheDark)()
 	reunite := a.part(b.others(), []*machine{b.rival, m})
@@ -167,8 +167,8 @@ func (a *actor) betrayAParting() {
 	if !a.oneIn(4) { // It forgets the victim's count.
 		b.rival.restart()
 	}
-	if i := slices.IndexFunc(copies, func(d *disk) bool { return a.control.admits(id, d) }); i >= 0 && m.id == id {
-		m.setBack(copies[i])
+	if i := slices.IndexFunc(b.copies, func(d *disk) bool { return a.control.admits(id, d) }); i >= 0 && m.id == id {
+		m.setBack(b.copies[i])
 	}
 	for a.oneIn(2) {
 		a.sleep(a.upTo(3 * time.Second))
@@ -210,7 +210,16 @@ func (b *betrayal) partFrom(peers ...*machine) {
 	undo()
 }
 
+func (b *betrayal) copyDisk() { b.copies = append(b.copies, b.victim.disk.Crash(0)) }
+
+// forgetCopies drops those that the rival could tell to be old, since it has heard higher counts.
+func (b *betrayal) forgetCopies() {
+	b.copies = nil
+	b.copyDisk()
+}
+
 func (b *betrayal) commitInTheDark() {
+	b.forgetCopies()
 	b.separate(b.rival, append(b.others(), b.victim)...)
 	b.sleep(b.upTo(3 * time.Second))
 }
@@ -225,7 +234,6 @@ func (b *betrayal) meetAgain() {
 	if b.oneIn(3) {
 		b.victim.restart()
 		b.sleep(300 * ms)
-		b.victim.onParting()
 	}
 	b.commitInTheDark()
 }
@@ -258,6 +266,7 @@ func (b *betrayal) outrunTheLeadersDisk() {
 	b.partFrom(b.peer)
 	b.separate(b.victim, b.peer)
 	b.raise(&b.victim.estranged)
+	b.forgetCopies()
 	b.rival.slowDisk = time.Second
 	b.sleep(b.upTo(500 * ms))
 	b.rival.crash()
