@@ -16,7 +16,6 @@ So whatever disk starts next has all that the store ever did with the peer, and 
 | No process of the store listens to the peer while control holds the parting | They commit together, and an old disk forgets it | `parting-listens`, `parting-not-inherited`, `parting-outlives-absence` |
 | Only a replica that is marked on disk as caught up is excused | The process that parted may itself have had an old disk | `parting-unmarked` |
 | Every other voter must have answered, so at most one is excused | The range may have moved. With five voters, a commit is lost | `parting-excuses-two` |
-| That voter must itself lack nothing that it did with the peer | See below | `parting-uncovered` |
 | A parting names one absence, and a parting from all serves only the next start | A late copy of a request revives it | `parting-late-copy`, `parting-stop-kept` |
 | A store parts only once its start is on record | An old copy that is started by mistake shuts out the latest disk | `parting-off-record` |
 | A cold start of control voids all partings | Control's old disks revive one | `parting-survives-cold-start` |
@@ -34,10 +33,9 @@ We considered the store's existing mark that *all* replicas have caught up, in p
 
 ## A wrong guess
 
-We thought that the third voter's log has every commit that the restarted store made after parting. It need not. A leader applies an entry that both followers have synced before it has synced that itself.
-If the parted peer is still in touch with the leader, and the leader then loses power while the other follower's disk is set back, only the parted peer has the commit.
-So an answer now lists the voters that its sender *covers*: all if it has caught up since its own start, and otherwise those from which it had parted too.
-`TestAPeerIsNotExcusedWhileTheLeaderMayHaveLostACommitOfTheirs` loses the commit without that.
+A leader applies an entry that both followers have synced before it has synced that itself. If one follower has parted from the other, and the leader loses power while that follower's disk is set back, only the parted peer has the commit.
+We took that for a hole, and added a rule and a field of the answers to close it. The bug that we planted in that rule survived every test. The leader has restarted too, so it waits for that peer itself, unless it had parted from it and so has the entry.
+We took the rule out, and kept the test, `TestAPeerIsNotExcusedWhileTheLeaderMayHaveLostACommitOfTheirs`.
 
 ## What is left
 

@@ -31,8 +31,6 @@ type Answer struct {
 	AppliedTerm            uint64
 	// Acked, from a leader, is the last entry that the asker has acknowledged to it.
 	Acked logstore.Position
-	// Covers is as [Tracker.Covers] returns it.
-	Covers []uint64
 }
 
 // Answer returns the answer of a peer that knows nothing of the range.
@@ -58,7 +56,7 @@ func ReadQuery(m *peers.Message) (Query, error) {
 // Message encodes the answer.
 func (a Answer) Message() *peers.Message {
 	body := wire.AppendUints(nil, a.Incarnation, wire.Flag(a.Destroyed), a.Term, a.LogEnd.Term, a.LogEnd.Index, a.AppliedTerm, a.Acked.Term, a.Acked.Index)
-	body = appendIDs(appendVoters(appendVoters(body, a.Members), a.ProposedJoint), a.Covers)
+	body = appendVoters(appendVoters(body, a.Members), a.ProposedJoint)
 	return &peers.Message{Kind: peers.KindRejoinAnswer, Range: a.Range, To: a.To, From: a.From, Context: body}
 }
 
@@ -68,7 +66,7 @@ func ReadAnswer(m *peers.Message) (Answer, error) {
 	a := Answer{
 		Range: m.Range, To: m.To, From: m.From,
 		Incarnation: in.Uint(), Destroyed: in.Flag(), Term: in.Uint(), LogEnd: readPosition(&in), AppliedTerm: in.Uint(), Acked: readPosition(&in),
-		Members: readVoters(&in), ProposedJoint: readVoters(&in), Covers: readIDs(&in),
+		Members: readVoters(&in), ProposedJoint: readVoters(&in),
 	}
 	return a, in.Err()
 }
@@ -84,7 +82,7 @@ func appendVoters(b []byte, desc *pb.Range) []byte {
 	}
 	b = wire.AppendUints(b, desc.ConfVersion)
 	for _, ids := range [][]uint64{desc.Voters, desc.Incoming, desc.Outgoing} {
-		b = appendIDs(b, ids)
+		b = wire.AppendUints(wire.AppendUints(b, uint64(len(ids))), ids...)
 	}
 	return b
 }
@@ -93,16 +91,11 @@ func readVoters(in *wire.Reader) *pb.Range {
 	if !in.Flag() {
 		return nil
 	}
-	return &pb.Range{ConfVersion: in.Uint(), Voters: readIDs(in), Incoming: readIDs(in), Outgoing: readIDs(in)}
-}
-
-func appendIDs(b []byte, ids []uint64) []byte {
-	return wire.AppendUints(wire.AppendUints(b, uint64(len(ids))), ids...)
-}
-
-func readIDs(in *wire.Reader) (ids []uint64) {
-	for range in.Count() {
-		ids = append(ids, in.Uint())
+	list := func() (ids []uint64) {
+		for range in.Count() {
+			ids = append(ids, in.Uint())
+		}
+		return ids
 	}
-	return ids
+	return &pb.Range{ConfVersion: in.Uint(), Voters: list(), Incoming: list(), Outgoing: list()}
 }

@@ -51,7 +51,7 @@ func (t *Tracker) vouches(r Replica, peer uint64, end logstore.Position) bool {
 // The range may have left several stores since r's disk was copied, and theirs may be old or lost as well. So among voters that
 // have replaced r, one that vouches may itself be an old disk, and counts in r's place. And the lost ones, with those that do not
 // vouch, must make no majority either: only a majority is sure to know of a later move. See [pb.Range.Retired] for the ids.
-func (t *Tracker) coversEveryQuorum(r Replica, end logstore.Position, vouches func(peer uint64) bool) bool {
+func (t *Tracker) coversEveryQuorum(r Replica, vouches func(peer uint64) bool) bool {
 	for _, members := range r.possibleMembers() {
 		for _, voters := range [][]uint64{members.OldVoters(), members.NewVoters()} {
 			var old, silent, lost int
@@ -63,7 +63,7 @@ func (t *Tracker) coversEveryQuorum(r Replica, end logstore.Position, vouches fu
 				case t.peers.Local(id):
 				case t.Lost(pb.StoreOf(id)):
 					lost++
-				case !vouches(id) && !t.excused(r, id, voters, end):
+				case !vouches(id) && !t.excused(r, id, voters, vouches):
 					silent++
 				}
 			}

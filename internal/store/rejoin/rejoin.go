@@ -136,7 +136,7 @@ func (t *Tracker) Ask(r Replica, end logstore.Position) {
 	}
 	s.AskAt = now + askAgainAfter
 	ids := slices.DeleteFunc(t.recoveryPeers(r), func(id uint64) bool {
-		return t.vouches(r, id, end) && !t.wantsCover(r, id, end) || s.destroyed(id) || t.peers.Of(id).Active && !t.peers.Alive(id)
+		return t.vouches(r, id, end) || s.destroyed(id) || t.peers.Of(id).Active && !t.peers.Alive(id)
 	})
 	// A store with many replicas asks a great deal at once. To repeat that before it has been read would only lengthen the queue.
 	if slices.ContainsFunc(ids, func(id uint64) bool { return !t.peers.HasEchoed(id, s.askedIn) }) {
@@ -171,7 +171,6 @@ func (t *Tracker) Hear(r Replica, a Answer) (oldDisk bool) {
 	}
 	r.LearnMembers(a.Members)
 	l := s.noteLog(a.From, a.LogEnd)
-	l.noteCovers(a.Covers, a.LogEnd)
 	l.proposedJoint, l.lastTerm, s.appliedTerm = a.ProposedJoint, a.LogEnd.Term, max(s.appliedTerm, a.AppliedTerm)
 	if !s.Rejoined {
 		if s.Term = max(s.Term, a.Term); s.Through.Before(a.LogEnd) {
@@ -195,7 +194,7 @@ func (r Replica) lacks(acked logstore.Position, term uint64) bool {
 // The caller must then raise Raft's term to that of the state.
 func (t *Tracker) TryRejoin(r Replica) bool {
 	s := r.State
-	if !t.coversEveryQuorum(r, s.Through, func(id uint64) bool { return t.vouches(r, id, s.Through) }) || !t.startsOnRecord(r) {
+	if !t.coversEveryQuorum(r, func(id uint64) bool { return t.vouches(r, id, s.Through) }) || !t.startsOnRecord(r) {
 		return false
 	}
 	s.Rejoined, t.tookPart = true, true
@@ -206,7 +205,7 @@ func (t *Tracker) TryRejoin(r Replica) bool {
 // MayElect reports whether r may help to elect a candidate, perhaps itself, whose log ends at end.
 func (t *Tracker) MayElect(r Replica, candidate uint64, end logstore.Position) bool {
 	vouches := func(id uint64) bool { return id == candidate || t.vouches(r, id, end) }
-	if s := r.State; s.Rejoined && (s.CaughtUp || !end.Before(s.Through) || t.coversEveryQuorum(r, end, vouches)) {
+	if s := r.State; s.Rejoined && (s.CaughtUp || !end.Before(s.Through) || t.coversEveryQuorum(r, vouches)) {
 		return true
 	}
 	t.Ask(r, end) // The peer with the longer log may since have lost what it had not yet synced.
@@ -220,7 +219,7 @@ func (t *Tracker) Awaited(r Replica) []uint64 {
 	if s.CaughtUp || r.Desc == nil && (s.Rejoined || !r.voter()) {
 		return nil
 	}
-	return slices.DeleteFunc(t.unexcusedPeers(r, s.Through), func(id uint64) bool {
+	return slices.DeleteFunc(t.unexcusedPeers(r), func(id uint64) bool {
 		if s.Rejoined {
 			return s.destroyed(id) || t.peers.Alive(id) || t.vouches(r, id, r.Log.End())
 		}

@@ -43,7 +43,6 @@ type peerLog struct {
 	// proposedJoint is the joint state that it had yet to apply, or nil. Its log then ended in lastTerm.
 	proposedJoint *pb.Range
 	lastTerm      uint64
-	covered       []cover
 }
 
 // NoPast returns the state of a replica that cannot have existed before this process.

@@ -43,7 +43,6 @@ func (rj *rejoiner) answer(q rejoin.Query) {
 		view := rj.rejoinView(r)
 		a.Term, a.LogEnd = r.term, r.log.End()
 		a.Members, a.ProposedJoint, a.AppliedTerm = r.desc, view.ProposedJoint, view.AppliedTerm
-		a.Covers = rj.rejoin.Covers(view)
 		if r.leader != nil {
 			a.Acked = r.log.At(r.progress(q.From).Match)
 			rj.roles.tellIfRemoved(r, q.From)
