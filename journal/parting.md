@@ -41,3 +41,21 @@ We took the rule out, and kept the test, `TestAPeerIsNotExcusedWhileTheLeaderMay
 
 Two stores that fail within about two seconds cannot have parted, and nothing is excused after a power cut of control. Both still wait for the absent store, or for `store lost`.
 A store that hears a returning peer needs control to end the absence, by its own call or the peer's. If both are cut off from control they stay apart, but then neither has the timestamps to resolve a range.
+
+## Minutes a year
+
+[`year.go`](parting/year.go) draws 1,000 years of faults on the planner's copysets for 400 stores: `go run journal/parting/year.go journal/parting/plan.json`. The rates are assumptions.
+Each store has 4 crashes, 2 reboots and 0.08 deaths a year, and each rack 0.2 outages. Racks are patched monthly, and a person needs half an hour to act. Outages of control and of the whole site are left out.
+Parting takes 4 s, and each stop lasts 1.5 s beyond the restart. Repair waits five minutes, or ten with a permit.
+
+| | Minutes a year without a checkpoint | Calls for a person | Minutes at three times the faults |
+|---|---|---|---|
+| Before, with patching that never waits | 158 | 4.4 | 339 |
+| Permits alone | 41 | 0.43 | 209 |
+| Parting alone | 50 | 0.05 | 118 |
+| Both, but no parting at a planned stop | 17 | 0.13 | 75 |
+| **Both, as built** | **10.0** | 0.03 | 55 |
+| The same, with repair after 20 s | 9.7 | 0.03 | 52 |
+| Permits and plain Raft, which is unsafe | 8.1 | 0.01 | 37 |
+
+Most of what is left is time in which two stores of a range are down together. Only more replicas would remove that.

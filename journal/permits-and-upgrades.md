@@ -1,0 +1,33 @@
+# Permits and rolling upgrades
+
+## The problem
+
+The check before a restart was `ready` in the status. It reserved nothing, so two operators could both pass it and stop a range. It was also too strict: one dead store anywhere made it false for all 400.
+An upgrade needed the whole cluster stopped.
+
+## Permits
+
+A grant first asks every store and control node how it stands, and then changes one record in etcd, on the condition that no other grant has come between. Any control node can grant, so a change of leader loses nothing.
+Only the ranges of the stores that are asked for count, so a dead store blocks only its own peers.
+
+| Choice | We chose | Because |
+|---|---|---|
+| A lease, or no expiry | No expiry. Only the wait of repair is timed | A slow holder would stop its node after the lease had passed to another. A forgotten permit is shown, and each refusal names the command that releases it |
+| Two holders for one node | Refused | The first one's restart would end the permit before the second had used it |
+| Who ends a permit | Control, once a later process has caught up | A script that reboots its own machine cannot release anything. The price is that a crash between the grant and the planned stop uses the permit up |
+| Moves under way | A learner with a permit counts as a voter, and no move adds a store that has one | Otherwise placement could put two permitted stores into one range after both grants |
+
+## Upgrades
+
+`upgrade finalize` is one write of the roster, which also holds each store's build, so no store can go back unseen between the check and the write.
+Control and capture nodes are checked just before it. One that goes back in that moment refuses to run, and says why.
+
+Tests need two builds of different cluster versions, and no earlier release has a cluster version. A build tag would compile nearly every package again, so the linker sets one variable in package `version` instead.
+That build differs only in the versions that it admits. So it shows that versions are agreed and kept, but it could still read a new format that was written too early. Once there is a real previous release, give that to `verify --previous-binary`.
+
+We expected to need a planned hand-over of the oracle. It was not needed, since its peers take a closed connection as the sign to claim the next epoch at once.
+
+## Probes
+
+The kubelet has no client certificate. We considered a second port, which every deployment would have to configure. Instead a TLS handshake for HTTP may now end without a certificate.
+Such a connection reaches neither server: the node reads one request of at most 4 KiB, answers it, and closes. gRPC's handshake still fails without a certificate.
