@@ -86,10 +86,13 @@ func (s *server) grantPermits(ctx context.Context, sel selection, holder string,
 	if err != nil {
 		return nil, err
 	}
+	lead := now.Time().Sub(s.quorum.Now())
 	survey, err := s.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
+	survey.Oracle, _ = s.oracle.Holder()
+	survey.Lead = lead
 	nodes, err := sel.among(survey.Nodes)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -24,6 +25,10 @@ const (
 	Store   = "store"
 	Capture = "capture"
 )
+
+// A change of oracle puts timestamps up to a second ahead of the clocks, and a successor waits out any lead beyond that.
+// So the oracle may stop only once most of the last lead is gone. A lead above maxFailoverLead has another cause, and makes nobody wait.
+const maxOracleLead, maxFailoverLead = 200 * time.Millisecond, 2 * time.Second
 
 // ErrOvertaken says that a survey is too old to judge by.
 var ErrOvertaken = errors.New("another permit was granted meanwhile")
@@ -60,6 +65,9 @@ type Survey struct {
 	Nodes []Node
 	// Ranges has at least those with a replica on a store that is asked for.
 	Ranges []*pb.Range
+	// Oracle is the address of that control node, and Lead how far its timestamps are ahead of control's clocks.
+	Oracle string
+	Lead   time.Duration
 }
 
 // Grant gives permits for all of some nodes, or for none. The terms have the holder and the times.
@@ -162,6 +170,9 @@ func (q *request) checkControl(asked Node) error {
 	}
 	if alone {
 		return fmt.Errorf("%s is the only one, so the cluster pauses while it is down: if you accept that, restart it without a permit", asked)
+	}
+	if asked.Address == q.Oracle && maxOracleLead < q.Lead && q.Lead < maxFailoverLead {
+		return fmt.Errorf("%s has just become the oracle, and another change would pause the cluster: ask again in ten seconds", asked)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -114,5 +115,18 @@ func TestAnOldSurveyGrantsNothing(t *testing.T) {
 	}
 	if w.grant(late, "bob", "s2") == nil {
 		t.Error("a survey from before the release led to a grant")
+	}
+}
+
+func TestANewOracleMayStopOnlyOnceItsTimestampsAreNearTheClocks(t *testing.T) {
+	for lead, refused := range map[time.Duration]bool{0: false, 800 * time.Millisecond: true, time.Hour: false} {
+		for _, asked := range []string{"c1", "c2"} {
+			w := newWorld(t)
+			s := w.survey()
+			s.Oracle, s.Lead = "c1", lead
+			if err := w.grant(s, "ann", asked); (err != nil) != (refused && asked == s.Oracle) {
+				t.Errorf("%s, with a lead of %s: %v", asked, lead, err)
+			}
+		}
 	}
 }

@@ -233,7 +233,7 @@ func Scenarios() []Scenario {
 			resize: lasting(60), acts: disturbed(act{"restarts", mainWindow, (*stage).restartStores}),
 		}, {
 			Name: "rolling-upgrade", About: "every node is restarted as soon as it has a permit, and the upgrade is finalized", NeedsOwnCluster: true,
-			acts: disturbed(act{"upgrade", mainWindow, (*stage).upgradeNodes}),
+			resize: lasting(45), acts: disturbed(act{"upgrade", mainWindow, (*stage).upgradeNodes}),
 		}, {
 			Name: "crash-beside-dead", About: "a store dies, and ten seconds later one of its peers is killed and started", NeedsOwnCluster: true,
 			resize: lasting(10), acts: disturbed(act{"store dead", 10, (*stage).killFirstStore}, act{"peer crashes", mainWindow, (*stage).crashSecondStore}),
