@@ -170,7 +170,7 @@ func TestSinkStopsIfARestoreLosesOnlyAMoment(t *testing.T) {
 		ctx, kill := context.WithCancel(t.Context())
 		defer kill()
 		killed := gatedDestination{t.index(), func(p sink.Progress) {
-			if !p.Loading || p.LoadedThrough != nil {
+			if !p.Loading || p.LoadBegun() {
 				kill()
 			}
 		}}
