@@ -49,6 +49,12 @@ type SinkReport struct {
 	DeadLetterAt time.Time
 	// DeadLetters is how many wait to be replayed. Nil leaves the last number that was reported.
 	DeadLetters *uint64
+	// ChangesPerSecond is how many rows and changes it has lately committed.
+	ChangesPerSecond uint64
+	// ReportInterval, if not zero, promises reports more often than [SinkReportInterval].
+	ReportInterval time.Duration
+	// StandsBy makes the report a question, which is refused with [SinkAlive] until the sink's last process has ended or is late with a report.
+	StandsBy bool
 	// Destination, of at most 64 bytes, tells this sink's destination from any
 	// other. With it and no Process, the report only asks whether Name is free.
 	Destination string
@@ -87,6 +93,9 @@ const (
 	SinkDiscardsLost = pb.SinkDiscardsLost
 	SinkRecordsLost  = pb.SinkRecordsLost
 )
+
+// SinkAlive is the Code of the [*RefusedError] that tells a standby to go on waiting.
+const SinkAlive = pb.SinkAlive
 
 // SinkNameTaken is the Code of the [*RefusedError] for a report whose Name is
 // another destination's, until [Client.DeleteConsumer] releases it.
@@ -127,6 +136,7 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	if l := r.Load; l != nil {
 		report.Load = &pb.SinkLoad{Rows: l.Rows, RowsPerSecond: l.RowsPerSecond, LeftSeconds: uint64(l.Left.Seconds())}
 	}
+	report.StandsBy, report.ReportIntervalMs, report.ChangesPerSecond = r.StandsBy, uint32(r.ReportInterval.Milliseconds()), r.ChangesPerSecond
 	if r.Error != "" {
 		// An error may quote a key's bytes, and protobuf refuses a string that is not UTF-8.
 		report.Error, report.ErrorAgeMs = string([]rune(r.Error)), time.Since(r.ErrorAt).Milliseconds()

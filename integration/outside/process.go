@@ -130,3 +130,9 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// FreeAddress returns a loopback address for a process of the test's to listen on.
+func FreeAddress(t testing.TB) string {
+	addr, _ := address(t)
+	return addr
+}

@@ -87,7 +87,11 @@ func (l lab) start(t testing.TB, args ...string) process {
 	must(t, err)
 	p.Env, p.Stdout, p.Stderr = append(os.Environ(), "RANGEFEED_CAPTURE="+l.CaptureAddrs()[0]), log, log
 	must(t, p.Start(), log.Close())
-	t.Cleanup(func() { _ = p.Wait() })
+	t.Cleanup(func() {
+		if _ = p.Wait(); t.Failed() {
+			t.Logf("%v said:\n%.4000s", args, p.output())
+		}
+	})
 	return p
 }
 

@@ -60,7 +60,9 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // May be nil.
 
-	maxEarly int // Lowers maxEarlyChanges, for tests.
+	metrics        *metrics      // If they outlast the run.
+	reportInterval time.Duration // If not the usual one.
+	maxEarly       int           // Lowers maxEarlyChanges, for tests.
 }
 
 // A name becomes part of paths, topics and consumers' names.

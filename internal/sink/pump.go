@@ -97,6 +97,7 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 			}
 			r.pause = 0
 			r.metrics.changes.Add(float64(cut.changes))
+			r.reporter.noteCommitted(cut.changes)
 			cut.committed(time.Now())
 		}
 		reported = r.source.logProgress(b, reported)

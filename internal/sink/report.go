@@ -34,6 +34,7 @@ type reporter struct {
 	report client.SinkReport
 	// supersededIn is the destination for which the cluster has last said that it knows a later owner.
 	supersededIn string
+	rate         rate
 }
 
 func newReporter(feed Feed, cfg Config, needs Needs, process string) *reporter {
@@ -42,8 +43,9 @@ func newReporter(feed Feed, cfg Config, needs Needs, process string) *reporter {
 	if needs.FollowerSuffix != "" {
 		intervals[cfg.Name+needs.FollowerSuffix] = cfg.Interval + needs.FollowerLag
 	}
-	return &reporter{feed: feed, cfg: cfg, changed: make(chan struct{}, 1), report: client.SinkReport{
+	return &reporter{feed: feed, cfg: cfg, changed: make(chan struct{}, 1), rate: rate{since: time.Now()}, report: client.SinkReport{
 		Name: cfg.Consumer(), Kind: cfg.Kind, Host: fmt.Sprintf("%.64s", host), Process: process, State: client.SinkStarting, Intervals: intervals,
+		ReportInterval: cfg.reportInterval,
 	}}
 }
 
@@ -237,7 +239,7 @@ func (r *reporter) repeat(ctx context.Context) {
 		}
 		failing = err != nil
 		wait(ctx, minReportPause, nil)
-		wait(ctx, client.SinkReportInterval-minReportPause, r.changed)
+		wait(ctx, cmp.Or(r.cfg.reportInterval, client.SinkReportInterval)-minReportPause, r.changed)
 	}
 }
 
@@ -255,6 +257,7 @@ func (r *reporter) next() client.SinkReport {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Sequence++
+	r.report.ChangesPerSecond = r.rate.at(time.Now(), r.cfg.Interval)
 	return r.report
 }
 

@@ -34,6 +34,8 @@ const (
 	SinkRecordsLost = "records_lost"
 	// SinkSiblingDiffers refuses to pass a name to a destination that does not have those of the sink's other partitions.
 	SinkSiblingDiffers = "sibling_differs"
+	// SinkAlive tells a standby that another process of its sink has lately reported.
+	SinkAlive = "sink_alive"
 
 	// NewDestination stands for the id of a destination that has no progress yet, when its sink asks for a name.
 	NewDestination = "new"
@@ -87,6 +89,7 @@ var (
 	ErrSuperseded     = errors.New("a later copy of this sink has reported")
 	ErrDiscardsLost   = errors.New("the destination is from before a discard")
 	ErrRecordsLost    = errors.New("the destination is shorter than it was")
+	ErrSinkAlive      = errors.New("another copy of this sink is alive")
 	ErrSiblingDiffers = errors.New("the name of another partition is not this destination's")
 )
 
@@ -101,6 +104,8 @@ func SinkRefusalCode(message string) string {
 		return SinkRecordsLost
 	case strings.HasPrefix(message, ErrSiblingDiffers.Error()):
 		return SinkSiblingDiffers
+	case strings.HasPrefix(message, ErrSinkAlive.Error()):
+		return SinkAlive
 	}
 	return SinkNameTaken
 }

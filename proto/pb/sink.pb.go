@@ -70,6 +70,12 @@ type SinkReport struct {
 	Length *uint64 `protobuf:"varint,150,opt,name=length,proto3,oneof" json:"length,omitempty"`
 	// A hash of where the destination is, which a copy of it does not share, or 0.
 	Place uint32 `protobuf:"fixed32,140,opt,name=place,proto3" json:"place,omitempty"`
+	// Asks only whether a process of the sink is alive. If so, it is refused with the code "sink_alive".
+	StandsBy bool `protobuf:"varint,200,opt,name=stands_by,json=standsBy,proto3" json:"stands_by,omitempty"`
+	// The longest that the process waits between two reports, or 0 for the usual five seconds.
+	ReportIntervalMs uint32 `protobuf:"varint,201,opt,name=report_interval_ms,json=reportIntervalMs,proto3" json:"report_interval_ms,omitempty"`
+	// The rows and changes that it has lately committed each second.
+	ChangesPerSecond uint64 `protobuf:"varint,202,opt,name=changes_per_second,json=changesPerSecond,proto3" json:"changes_per_second,omitempty"`
 	// With formerly, the sink's other partitions as this destination has them. If one of their
 	// names is another destination's, the name does not pass, and the code is "sibling_differs".
 	Siblings []*SinkSibling `protobuf:"bytes,180,rep,name=siblings,proto3" json:"siblings,omitempty"`
@@ -231,6 +237,27 @@ func (x *SinkReport) GetLength() uint64 {
 func (x *SinkReport) GetPlace() uint32 {
 	if x != nil {
 		return x.Place
+	}
+	return 0
+}
+
+func (x *SinkReport) GetStandsBy() bool {
+	if x != nil {
+		return x.StandsBy
+	}
+	return false
+}
+
+func (x *SinkReport) GetReportIntervalMs() uint32 {
+	if x != nil {
+		return x.ReportIntervalMs
+	}
+	return 0
+}
+
+func (x *SinkReport) GetChangesPerSecond() uint64 {
+	if x != nil {
+		return x.ChangesPerSecond
 	}
 	return 0
 }
@@ -554,7 +581,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xe7\x05\n" +
+	"sink.proto\x12\frangefeed.v1\"\xe3\x06\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -576,7 +603,10 @@ const file_sink_proto_rawDesc = "" +
 	"\bformerly\x18[ \x01(\tR\bformerly\x12!\n" +
 	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01\x12\x1c\n" +
 	"\x06length\x18\x96\x01 \x01(\x04H\x04R\x06length\x88\x01\x01\x12\x15\n" +
-	"\x05place\x18\x8c\x01 \x01(\aR\x05place\x126\n" +
+	"\x05place\x18\x8c\x01 \x01(\aR\x05place\x12\x1c\n" +
+	"\tstands_by\x18\xc8\x01 \x01(\bR\bstandsBy\x12-\n" +
+	"\x12report_interval_ms\x18\xc9\x01 \x01(\rR\x10reportIntervalMs\x12-\n" +
+	"\x12changes_per_second\x18\xca\x01 \x01(\x04R\x10changesPerSecond\x126\n" +
 	"\bsiblings\x18\xb4\x01 \x03(\v2\x19.rangefeed.v1.SinkSiblingR\bsiblings\x12+\n" +
 	"\x04load\x18\xbe\x01 \x01(\v2\x16.rangefeed.v1.SinkLoadR\x04loadB\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +

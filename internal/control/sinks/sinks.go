@@ -35,6 +35,8 @@ const (
 
 	// silentAfter is how long a sink may miss its reports before it is taken for dead.
 	silentAfter = 6 * pb.SinkReportInterval
+	// reportGrace is how late a report may be before a standby hears that it is missing.
+	reportGrace = 500 * time.Millisecond
 )
 
 // ErrNameTaken refuses a second destination under one name. The two would share
@@ -53,6 +55,13 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return fmt.Errorf("control shows at most %d sinks, and %d partitions of one; forget one with `rangefeed consumer delete`", maxSinks, maxFamilySinks)
 	}
 	last := old.GetReport()
+	if report.StandsBy {
+		interval := cmp.Or(time.Duration(last.GetReportIntervalMs())*time.Millisecond, pb.SinkReportInterval)
+		if last.Alive() && now.Sub(timestamp.TS(old.GetHeard())) < interval+reportGrace {
+			return pb.ErrSinkAlive
+		}
+		return nil
+	}
 	if report.Destination != "" && slices.ContainsFunc(r.Sinks, func(e *pb.SinkEntry) bool { return collide(e.Report, report) }) {
 		return ErrNameTaken
 	}
@@ -227,6 +236,8 @@ func Describe(r *pb.SinksRecord, holds []*pb.Hold, now timestamp.TS) ([]adminapi
 		}
 		if e.Report.Alive() && now.Sub(lines[i].Heard) > silentAfter {
 			lines[i].State = adminapi.SinkSilent
+		} else if e.Report.Alive() {
+			lines[i].ChangesPerSecond = e.Report.ChangesPerSecond
 		}
 		if l := e.Report.Load; l != nil && lines[i].State == pb.SinkLoading {
 			lines[i].Load = &adminapi.SinkLoad{Rows: l.Rows, RowsPerSecond: l.RowsPerSecond, LeftSeconds: l.LeftSeconds}

@@ -30,6 +30,8 @@ type sink struct {
 	Error       string `json:"error"`
 	ErrorAgeMs  *int64 `json:"error_age_ms"`
 	DeadLetters uint64 `json:"dead_letters"`
+
+	ChangesPerSecond uint64 `json:"changes_per_second"`
 }
 
 // overdueTone judges the lag of a consumer that acknowledges at intervals.
@@ -60,7 +62,7 @@ func (r Reading) sinks() []sink {
 	for _, s := range r.Sinks {
 		line := sink{
 			Name: s.Name, Kind: s.Kind, Host: s.Host, State: s.State, Tone: stateTone(s), Error: s.Error, DeadLetters: s.DeadLetters,
-			LagTone: overdueTone(s.OverdueSeconds, s.IntervalSeconds), IntervalMs: int64(s.IntervalSeconds * 1000),
+			LagTone: overdueTone(s.OverdueSeconds, s.IntervalSeconds), IntervalMs: int64(s.IntervalSeconds * 1000), ChangesPerSecond: s.ChangesPerSecond,
 		}
 		if s.Checkpoint != 0 {
 			line.LagMs = millis(r.lag(s.Checkpoint, 0))

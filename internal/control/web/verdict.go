@@ -60,9 +60,8 @@ func (r Reading) judgeCheckpoint() verdict {
 		return verdict{"bad", fmt.Sprintf("The disks of stores %v are full.", full),
 			"Nothing is holding the checkpoint, but the ranges that those stores lead refuse new values until there is room."}
 	}
-	if i := slices.IndexFunc(r.Sinks, adminapi.Sink.InTrouble); i >= 0 && lag <= late {
-		return verdict{stateTone(r.Sinks[i]), fmt.Sprintf("Sink %s is not copying.", r.Sinks[i].Name),
-			"Nothing is holding the checkpoint, so its other consumers go on. The sink's state and last error are at the foot of this page."}
+	if v := r.judgeSinks(); v.Tone != "" && lag <= late {
+		return v
 	}
 	if lag <= late {
 		return verdict{"good", "Nothing is holding the checkpoint.",
@@ -105,6 +104,26 @@ func (r Reading) judgeCheckpoint() verdict {
 		v.Detail = fmt.Sprintf("It is waiting to hear of range %d from store %d. %s", h.Range, h.Store, v.Detail)
 	}
 	return v
+}
+
+// judgeSinks names the worst sink that is not copying or is behind. Its verdict is empty if there is none.
+func (r Reading) judgeSinks() (worst verdict) {
+	consider := func(tone, headline string) {
+		if tone != "good" && worst.Tone != tone && worst.Tone != "bad" {
+			worst = verdict{tone, headline, "Nothing is holding the checkpoint, so its other consumers go on. The sink's state and last error are at the foot of this page."}
+		}
+	}
+	for _, s := range r.Sinks {
+		switch {
+		case s.InTrouble():
+			consider(stateTone(s), fmt.Sprintf("Sink %s is not copying.", s.Name))
+		case s.State == pb.SinkStopped:
+			consider("slow", fmt.Sprintf("Sink %s is stopped.", s.Name))
+		default:
+			consider(overdueTone(s.OverdueSeconds, s.IntervalSeconds), fmt.Sprintf("Sink %s is %s behind.", s.Name, words(r.lag(s.Checkpoint, 0))))
+		}
+	}
+	return worst
 }
 
 // explain completes a sentence whose subject is the range that h names.

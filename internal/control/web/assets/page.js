@@ -90,6 +90,7 @@ function sinkRow(s) {
     cell(s.tone, s.state),
     s.lag_ms == null ? "–" : cell(s.lag_tone, duration(s.lag_ms)),
     s.lag_ms == null ? "–" : duration(s.interval_ms),
+    count(s.changes_per_second),
     problems.length === 0 ? "none" : cell(s.state === "failed" || s.state === "retrying" ? s.tone : "", ...problems),
   ];
 }
@@ -115,7 +116,7 @@ function draw(o) {
     "None has reported. Start one with “rangefeed capture”.");
   drawTable($("consumers"), ["Name", "Lag", "Backlog", "Time to catch up", "Above the horizon", "Hold"], o.consumers.map(consumerRow),
     "None yet. Try “rangefeed tail”.");
-  drawTable($("sinks"), ["Name", "State", "Lag", "Commits every", "Last error"], o.sinks.map(sinkRow), "None yet. Try “rangefeed sink”.");
+  drawTable($("sinks"), ["Name", "State", "Lag", "Commits every", "Changes/s", "Last error"], o.sinks.map(sinkRow), "None yet. Try “rangefeed sink”.");
   $("cluster-version").textContent = `the cluster has version ${o.cluster_version}`;
   drawTable($("builds"), ["Release", "Supports up to version", "Nodes"], (o.builds ?? []).map(buildRow), "None has reported.");
 }

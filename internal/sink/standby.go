@@ -1,0 +1,55 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A standby takes over once the cluster has said standbyLooks times in a row, standbyPause apart, that no copy is alive.
+// One answer would not do: after an outage of the cluster, the running copy needs a moment to report again.
+const (
+	standbyPause = 250 * time.Millisecond
+	standbyLooks = 5
+)
+
+// StandBy is Run for one of several copies of a sink. It copies only while no other is alive, and waits again if another takes over.
+// Safety does not rest on the cluster's answer, since the destination fences the earlier copy as it does at any start.
+func StandBy(ctx context.Context, c *client.Client, open func() (Destination, error), cfg Config) error {
+	cfg.reportInterval, cfg.metrics = minReportPause, newMetrics(cfg.Metrics)
+	cfg.Metrics = nil // A second turn would register them again.
+	for {
+		cfg.Log.Info("standing by", "sink", cfg.Consumer())
+		if err := awaitVacancy(ctx, c, cfg.Consumer()); err != nil {
+			return err
+		}
+		d, err := open()
+		if err == nil {
+			err = Run(ctx, c, d, cfg)
+		}
+		if !errors.Is(err, ErrFenced) {
+			return err
+		}
+	}
+}
+
+func awaitVacancy(ctx context.Context, feed Feed, name string) error {
+	question := questionOf(name, Progress{})
+	question.StandsBy = true
+	for vacant := 0; ; {
+		switch err := feed.ReportSink(ctx, question); {
+		case hasCode(err, client.SinkAlive):
+			vacant = 0
+		case err == nil, isNameTaken(err): // Run explains the latter.
+			vacant++
+		default:
+			return err
+		}
+		if vacant == standbyLooks || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		wait(ctx, standbyPause, nil)
+	}
+}
