@@ -93,5 +93,15 @@ The old build's run of it lost 29 core-seconds to the host and was overloaded, s
 | It returns | 144 | 235 |
 
 **400 stores still did not get their 150,000 ranges.** They were ready in 3 s, but had only 30,000 ranges after 280 s, with the machine nine tenths busy and some steps refused for 20 s.
-We found two causes, and removed both afterwards. Every split and election hurried a beat, so the cluster never rested. And control listed all stores, under a lock, to check each step against the permits, which was a fifth of its time.
-A third remains: a scatter moves every four ranges separately, and by way of other copysets, so each store meets hundreds of others.
+We then removed three causes, and have yet to repeat that run.
+
+- Every split and election hurried a beat, so the cluster never rested.
+- Control listed all stores, under a lock, to check each step against the permits. That was a fifth of the time of the node that ran the scatter.
+- **A scatter began all its moves at once,** thousands of them. While a move lasts its six stores are peers, so we reckon that each store had about a hundred. Beats cost more, which made the moves last longer.
+
+| Moves at once | No limit | 256 | **128** | 32 |
+|---|---|---|---|---|
+| Seconds to scatter 4,000 ranges over 64 stores, on four cores of a crowded machine | 56 | 43 | 25 | 22 and 25 |
+
+We chose the larger of the two best, since on a real network each step takes longer. The profile of a scatter is flat, so what remains is its number of steps: about 14 for every four ranges.
+Larger chunks would save up to two fifths of them, but would put more of a [hot run of keys](scale.md) on one copyset.

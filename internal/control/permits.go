@@ -189,6 +189,11 @@ func (s *server) storesWithPermits() []placement.Store {
 	return stores
 }
 
+// storePermitted implements [mover.Config.Permitted].
+func (s *server) storePermitted(store uint64) bool {
+	return slices.ContainsFunc(s.permits.Local().Permits, func(p *pb.Permit) bool { return p.Role == permits.Store && p.Store == store })
+}
+
 func describePermits(held []*pb.Permit) []adminapi.Permit {
 	shown := []adminapi.Permit{}
 	for _, p := range held {

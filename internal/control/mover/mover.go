@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
@@ -36,6 +37,8 @@ type Config struct {
 	Roster    func() *pb.RosterRecord
 	// Stores is like live.State.Stores, and adds the permits.
 	Stores func() []placement.Store
+	// Permitted reports whether a store has a permit to stop.
+	Permitted func(store uint64) bool
 	// Dial returns a shared connection.
 	Dial func(address string) (*grpc.ClientConn, error)
 	// RangeIDs reserves n ids that were never used, and returns the first.
@@ -51,7 +54,8 @@ type Config struct {
 
 // A Mover is safe for concurrent use.
 type Mover struct {
-	cfg Config
+	cfg          Config
+	scatterMoves *semaphore.Weighted
 
 	mu         sync.Mutex // Comes before the directory's lock.
 	planner    *placement.Planner
@@ -63,7 +67,7 @@ type Mover struct {
 
 // New returns a Mover. It serves requests at once, and the planner while Run does.
 func New(cfg Config) *Mover {
-	m := &Mover{cfg: cfg, background: map[*placement.Task]context.CancelFunc{}}
+	m := &Mover{cfg: cfg, scatterMoves: semaphore.NewWeighted(maxScatterMoves), background: map[*placement.Task]context.CancelFunc{}}
 	cfg.Live.Directory(func(d *directory.Directory) { m.planner = placement.New(cfg.Placement, d) })
 	return m
 }

@@ -29,6 +29,9 @@ const (
 	// maxScatterers is how many ranges one request scatters at a time, and
 	// maxTransfers how many leads of one chunk it passes on at a time.
 	maxScatterers, maxTransfers = 512, 8
+	// maxScatterMoves is how many chunks move at a time. While a move lasts, its six stores are each other's
+	// peers. With thousands at once every store of a large cluster has a hundred peers, and little time left to finish any.
+	maxScatterMoves = 128
 )
 
 // Split makes each key the start of a range, and pins it. The keys must ascend.
@@ -237,6 +240,12 @@ func (m *Mover) settle(ctx context.Context, c placement.Chunk) error {
 
 // try takes key's range to a goal, and reports whether it got there.
 func (m *Mover) try(ctx context.Context, key []byte, goal placement.Goal) bool {
+	if goal.Voters != (directory.Copyset{}) {
+		if m.scatterMoves.Acquire(ctx, 1) != nil {
+			return false
+		}
+		defer m.scatterMoves.Release(1)
+	}
 	return m.request(ctx, key, false, func(_ *placement.Planner, r, _ *directory.Range) (*placement.Task, error) {
 		return placement.NewTask(placement.Scatter, goal, r), nil
 	}) == nil
