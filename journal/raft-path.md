@@ -108,6 +108,8 @@ Every history was clean. The host withheld 383 core-seconds from the run with a 
 
 ## What to do next
 
+[A later entry](store-cpu.md) has the results of the first two.
+
 1. Repeat those runs on a quiet host, for 60 s and at 35,000 and 40,000 too, with and without the patch. Profile the overload, to see what limits it now.
 2. Step leaders side by side. All of a group's input now waits in its `group`, and `replica.raft` touches nothing of the host's but `scratch`.
    So workers, each with a `scratch`, could call it and take the first Ready for the dirty leaders, and the loop could handle those in the usual order, which keeps the simulation deterministic.

@@ -75,3 +75,40 @@ during the round: the first two rows ran first, and probably stand about 50 µs 
 
 Fewer cores no longer gain anything, so a store keeps eight for its scans and compactions.
 **The pacer is the exchange rate between CPU and lag:** 95 µs cost 8 ms from start to checkpoint. We left it alone, since lag is what we are judged by.
+
+## The peak
+
+The same round had one run of each of these at 50,000 commits a second, with late acknowledgements. Each committed all that was offered.
+
+| | Lag p50 / p99 | Commit p50 / p99 | Stores' µs |
+|---|---|---|---|
+| All changes | 41 / 88 | 26 / 76 | 304 |
+| … with leaders stepped side by side | 33 / 84 | 24 / 66 | 314 |
+| … with twice the window of admission, and four generators | 77 / 224 | 46 / 271 | 311 |
+
+A store then uses 1.7 cores, so we infer that its one loop is the limit.
+
+## TLS, and TiKV's Go client
+
+Three stores had 300 ranges, on five cores of a busy machine and on disk, for three rounds of 5 s. The cores were nearly full, and the histories clean.
+
+| By round | Lag p99 | Commit p99 | Stores' µs |
+|---|---|---|---|
+| 2,000 a second in plaintext | 18, 25, 36 | 21, 27, 37 | 1,031, 1,055, 1,032 |
+| … with TLS | 32, 33, 36 | 33, 34, 42 | 1,034, 1,036, 1,078 |
+| `--stock` at 800 a second, on `ee6a5eae` | 39, 39, 43 | 18, 24, 35 | 2,544, 2,659, 2,682 |
+| … with these changes | 42, 41, 49 | 25, 19, 35 | 2,519, 2,566, 2,488 |
+
+## What was left out
+
+- **[Late acknowledgements](raft-path-late-acks.patch)** again gained nothing that we could measure, at the reference load or in `BenchmarkCommitsOnManyRanges`: 70 to 79 µs with them, and 71 to 77 without.
+- **[Stepping leaders side by side](store-cpu-side-by-side.patch)** takes the first Ready of each on four cores, once 32 have news. The patch passes 312 seeds, a seventh of which use it.
+  One run is too little evidence for more threads.
+- **Resting with `nanosleep`.** The second series rested so, and the product uses Go's timers. A goroutine in a system call keeps its place in the scheduler
+  until the monitor takes it away, so on a store with few or busy cores the sync could wait behind the rest. We did not time the two apart.
+- **Syncing on the loop,** as the prototype did, would let one slow sync stop the store's reads and probes.
+- **Direct I/O for the log** was not tried. The page cache's part of a sync is about 3% of the profile.
+
+## What to do next
+
+The loop's profile is flat, so 80,000 commits a second need fewer entries for each commit, or a second loop.
