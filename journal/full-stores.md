@@ -9,4 +9,8 @@ had 21,127 tables and 99,105 files of values. Opening it took 5 s of CPU, and th
 | Larger tables | Not tried. A compaction of eleven tables must fit the disk's reserve of 1 GiB |
 | **Keep values of 512 bytes apart until there are 4,096 such files, and then those of 16 KiB** | Chosen. A store of up to some tens of GB writes as little as before |
 
+One run of `go test ./internal/store/engine -run - -bench AModel -benchtime 200x`, on a RAM disk and three busy cores, modelled 200 GB with files 64 times too small.
+It had 6,999 tables and 4,112 files of values, opened in 0.94 s, and was checked in 14 ms. By proportion, 675 GB would have about 28,000 files, open in 3 s and be checked in 50 ms.
+That leaves out a cold disk's reads, and the sync of every file that a store makes as it starts.
+
 A store whose values are mostly above 16 KiB still gets a file or more for each flush of 16 MiB. A store that already has many files keeps them until their values are deleted.
