@@ -18,3 +18,11 @@ Nothing was saved, so a restart began at the first key. Once a third of a store'
 - **Measure a split's parts first,** before any further sweep of a large range, and save the result at once.
 
 Dropping garbage inside compactions would cost no reads at all, but Pebble has no compaction filter.
+
+## Measured so far
+
+One run of `aged --held 1.1GB --only previous,collecting --duration 250s` had three cores, which it used up, and left the stores no page cache at all.
+While collecting, a store wrote 9.6 bytes and read 18.5 for each one replicated, against 7.0 and 6.8 before. The p99 lag rose from 100 to 402 ms.
+It freed only 0.04 bytes for each, where about 0.5 became garbage. By arithmetic, the first sweeps fell due only in the last minute, so this run does not tell whether they keep up.
+If they do not, the first suspect is that the sweeper rests for four times as long as it has worked, and counts waiting for the disk as work.
+A whole cycle at the default size takes about ten minutes, so it needs `--only collecting --duration 30m`.

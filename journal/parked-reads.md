@@ -39,3 +39,8 @@ A search still reads one index block in each level, which is why `--memory` grow
 
 One wrong guess: a filter that changes with an iterator's bounds looked safe after reading Pebble's forward seek. The test against the model failed at once on a backward one,
 which starts from where the iterator stands and so passed a block that had been ruled out for the previous key. `SetBounds` now makes Pebble forget its place.
+
+## Result
+
+In one run of `aged` on 32 cores, 625 inserts a second a store had a p99 lag of 14 ms, and none failed. On three shared cores, with stores of 1.1 GB and no page cache, it was 100 ms, and none failed.
+The figures at the top are from five shared cores and larger stores, and the store's loop was made faster in between. What parking and the filters each gain by themselves has not been measured.
