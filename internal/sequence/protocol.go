@@ -10,10 +10,9 @@ const (
 	TwoPhase  Protocol = "two-phase"
 	Sequenced Protocol = "sequenced"
 
-	// DefaultProtocol is what control tells writers to use, unless it is told otherwise. Sequenced commits take
-	// four round trips in place of eleven, and their locks do not hold the checkpoint. They are off until they
-	// have been measured through faults and overloads; see journal/sequenced-commits.md.
-	DefaultProtocol = TwoPhase
+	// DefaultProtocol is what control tells writers to use, unless it is told otherwise. Sequenced commits have the lower
+	// checkpoint lag, and two-phase commits take less CPU. See journal/the-default-commit-protocol.md.
+	DefaultProtocol = Sequenced
 )
 
 // ProtocolSetting is the name under which PD's LoadGlobalConfig gives the protocol that writers are to use.
