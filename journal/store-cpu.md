@@ -88,6 +88,22 @@ The same round had one run of each of these at 50,000 commits a second, with lat
 
 A store then uses 1.7 cores, so we infer that its one loop is the limit.
 
+## The third series: the product, on a busy host
+
+This was `64e1041a`, which lacks late acknowledgements and `nanosleep`, and has gained parked reads and the code for sequenced commits. Commits were still in two phases.
+It ran three rounds of 6 s, and **it missed our aims.** The old code did not run beside it.
+
+| By round | Committed a second | Lag p99 | Commit p99 | Stores' µs | Core-seconds withheld |
+|---|---|---|---|---|---|
+| The reference load | All | 68, 38, 35 | 55, 39, 34 | 624, 619, 589 | 5, 28, 10 |
+| … with TLS | All | 40, 43, 41 | 39, 43, 38 | 653, 649, 617 | 25, 36, 6 |
+| 50,000 offered | 18,781\*, 42,571, 43,512 | 600, 227, 181 | Over 6 s | 610, 353, 356 | 77, 29, 16 |
+| … with leaders stepped side by side | 30,281\*, 42,528, 46,445 | 655, 201, 202 | Over 4 s | 468, 364, 345 | 31, 26, 17 |
+
+The runs with a star were stopped after 18 s with transactions unfinished. The other histories were clean. At 50,000 the generators were saturated too.
+The second series' build had cost 578 to 625 µs in those runs of its first round that lost as much to the host, with a p99 lag of 31 to 53.
+So the host may explain the whole difference from 460 µs. But so may what was left out or added, and only a quiet host can tell.
+
 ## TLS, and TiKV's Go client
 
 Three stores had 300 ranges, on five cores of a busy machine and on disk, for three rounds of 5 s. The cores were nearly full, and the histories clean.
@@ -103,7 +119,7 @@ Three stores had 300 ranges, on five cores of a busy machine and on disk, for th
 
 - **[Late acknowledgements](raft-path-late-acks.patch)** again gained nothing that we could measure, at the reference load or in `BenchmarkCommitsOnManyRanges`: 70 to 79 µs with them, and 71 to 77 without.
 - **[Stepping leaders side by side](store-cpu-side-by-side.patch)** takes the first Ready of each on four cores, once 32 have news. The patch passes 312 seeds, a seventh of which use it.
-  One run is too little evidence for more threads.
+  Its gain in four runs was within the noise, which is too little for more threads.
 - **Resting with `nanosleep`.** The second series rested so, and the product uses Go's timers. A goroutine in a system call keeps its place in the scheduler
   until the monitor takes it away, so on a store with few or busy cores the sync could wait behind the rest. We did not time the two apart.
 - **Syncing on the loop,** as the prototype did, would let one slow sync stop the store's reads and probes.
@@ -111,4 +127,5 @@ Three stores had 300 ranges, on five cores of a busy machine and on disk, for th
 
 ## What to do next
 
+Repeat the third series on a quiet host for 60 s. If it still costs over 550 µs, try `nanosleep` again first.
 The loop's profile is flat, so 80,000 commits a second need fewer entries for each commit, or a second loop.
