@@ -19,6 +19,8 @@ const (
 	sharers = timestamp.Max
 	// maxDrainTime is how long a transfer or a merge waits for the range's parts to end.
 	maxDrainTime = 100 * time.Millisecond
+	// maxRecoveryTime is how long a new leader may keep a range for the sake of the parts that it has inherited.
+	maxRecoveryTime = 800 * time.Millisecond
 )
 
 // OpenSession begins a session with the oracle, in place of any other.
@@ -45,13 +47,21 @@ func (sch *scheduler) refuseLocks(req *Request, refusal *kvrpcpb.PrewriteRespons
 
 // drainParts reports whether r may now lose its leader. That would leave its open
 // parts in doubt, and abort most of them. So new locks wait for a moment while those end.
+//
+// Each new leader begins the recovery of a part afresh, so a range that kept moving would hold the checkpoint for ever.
 func (r *replica) drainParts(now time.Duration) bool {
+	l := r.leader
+	inherited := func(h *txn.Holder) bool {
+		return h.Anchor() != nil && h.Anchor().Sealed() && h.Since() <= l.servingSince
+	}
+	if now < l.servingSince+maxRecoveryTime && slices.ContainsFunc(r.table.Holders(), inherited) {
+		return false
+	}
 	open := func(h *txn.Holder) bool { return h.Anchor() != nil && !h.Anchor().Sealed() }
 	locking := func(p proposal) bool { return p.request != nil && p.request.Command.Part != nil }
 	if !slices.ContainsFunc(r.table.Holders(), open) && !slices.ContainsFunc(r.proposals, locking) {
 		return true
 	}
-	l := r.leader
 	if now > l.noLocksUntil {
 		l.drainingSince = now
 	}

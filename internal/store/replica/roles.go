@@ -48,6 +48,7 @@ func (ro *roles) followRole(r *replica, lead uint64) {
 func (ro *roles) serve(r *replica, floor timestamp.TS) {
 	l := r.leader
 	l.serving, l.resolved = true, resolver.Range{Range: r.desc, Locks: r.table, InFlight: timestamp.Max, Frozen: r.frozen}
+	l.servingSince = ro.clock.Now
 	r.table.Lead(r.rangeID)
 	ro.watermarks.takeOverLocks(r)
 	ro.resolver.Add(&l.resolved, ro.quorum(r), floor)
