@@ -162,7 +162,7 @@ func (op *operator) begin(r *replica) (pb.StepResponse_Refusal, string) {
 		if refusal, reason := op.checkMerge(r, order.Merge); refusal != stepDone {
 			return refusal, reason
 		}
-		if !op.replicas.byID[order.Merge.Id].drainParts(op.clock.Now) {
+		if !op.replicas.byID[order.Merge.Id].drainParts(&op.clock) {
 			return busy, "the right range has open transactions"
 		}
 		command = &pb.RangeCommand{Kind: pb.RangeCommand_KIND_BEGIN_MERGE, Other: op.replicas.byID[order.Merge.Id].desc}
@@ -174,7 +174,7 @@ func (op *operator) begin(r *replica) (pb.StepResponse_Refusal, string) {
 		if !op.replication.caughtUp(r, to) || op.peers.Of(to).Slow() {
 			return busy, "the successor is down, slow or behind"
 		}
-		if !r.drainParts(op.clock.Now) {
+		if !r.drainParts(&op.clock) {
 			return busy, "the range has open transactions"
 		}
 		op.replication.transfer(r, to)

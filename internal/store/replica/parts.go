@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/admission"
+	"github.com/rangefeed/rangefeed/internal/store/clock"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -46,11 +47,11 @@ func (sch *scheduler) refuseLocks(req *Request, refusal *kvrpcpb.PrewriteRespons
 }
 
 // drainParts reports whether r may now lose its leader. That would leave its open
-// parts in doubt, and abort most of them. So new locks wait for a moment while those end.
+// parts in doubt, and abort most of them. So new parts wait for a moment while those end.
 //
 // Each new leader begins the recovery of a part afresh, so a range that kept moving would hold the checkpoint for ever.
-func (r *replica) drainParts(now time.Duration) bool {
-	l := r.leader
+func (r *replica) drainParts(c *clock.Clock) bool {
+	l, now := r.leader, c.Now
 	inherited := func(h *txn.Holder) bool {
 		return h.Anchor() != nil && h.Anchor().Sealed() && h.Since() <= l.servingSince
 	}
@@ -62,9 +63,20 @@ func (r *replica) drainParts(now time.Duration) bool {
 	if !slices.ContainsFunc(r.table.Holders(), open) && !slices.ContainsFunc(r.proposals, locking) {
 		return true
 	}
-	if now > l.noLocksUntil {
-		l.drainingSince = now
+	if now > l.drain.until {
+		l.drain = drain{since: now, fence: c.HighestFence}
 	}
-	l.noLocksUntil = now + maxTick
-	return now-l.drainingSince >= maxDrainTime
+	l.drain.until = now + maxTick
+	return now-l.drain.since >= maxDrainTime
+}
+
+// A drain keeps new parts out of a range. It still takes those that began by its fence. Their other
+// parts may be open in another range that is draining, and the two ranges would wait for each other.
+type drain struct {
+	since, until time.Duration
+	fence        timestamp.TS
+}
+
+func (d drain) keepsOut(e *txn.Effects, now time.Duration) bool {
+	return e.Sequenced() && now < d.until && e.Start() > d.fence
 }

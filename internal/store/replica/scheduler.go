@@ -353,7 +353,7 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 		sch.enqueue(req)
 		return
 	}
-	if e.Locks() && sch.clock.Now < l.noLocksUntil {
+	if e.Locks() && (sch.clock.Now < l.noLocksUntil || l.drain.keepsOut(e, sch.clock.Now)) {
 		sch.awaitTick(req)
 		return
 	}
