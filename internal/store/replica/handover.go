@@ -97,9 +97,11 @@ func (ho *handover) shedLeaders() {
 		voters, turn := r.desc.Voters, r.rangeID+uint64(ho.clock.Now/transferTime)
 		for i := range uint64(len(voters)) {
 			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && (ho.stopping || ho.fitToLead(id)) && ho.replication.caughtUp(r, id) {
-				if budget--; r.drainParts(&ho.clock) {
+				// A store that is slow or has lost the oracle would wait for its parts in vain.
+				if !ho.stopping || r.drainParts(&ho.clock) {
 					ho.replication.transfer(r, id)
 					ho.counts.Handovers++
+					budget--
 				}
 				return
 			}

@@ -19,7 +19,7 @@ const (
 	// sharers is the owner of the latch that all blind parts hold together while their locks are in flight.
 	sharers = timestamp.Max
 	// maxDrainTime is how long a transfer or a merge waits for the range's parts to end.
-	maxDrainTime = 100 * time.Millisecond
+	maxDrainTime = 300 * time.Millisecond
 	// maxRecoveryTime is how long a new leader may keep a range for the sake of the parts that it has inherited.
 	maxRecoveryTime = 800 * time.Millisecond
 )
