@@ -1,12 +1,11 @@
 # Sequenced commits
 
-**The product does not have sequenced commits yet.** Every transaction still commits in two phases. This entry records
-the design, the trials of a prototype that was never merged, and the model in
-[`internal/lab/commitmodel`](../internal/lab/commitmodel), which the product is to be built against.
+A sequenced commit takes four round trips in place of eleven, and its locks do not hold the checkpoint. This entry records
+the protocol, the trials of a prototype, what changed when the store was built, and the model in
+[`internal/lab/commitmodel`](../internal/lab/commitmodel). [The manual](../docs/sequenced-commits.md) describes the result.
 
-The decision is to build them behind the same call as two-phase commits, and to let the cluster tell writers which to
-use. They become the default only where they win on p99 in calm, through faults and in overloads. The prototype did so
-on small calm clusters, and did not on large ones.
+Both protocols stand behind one call, and the cluster tells writers which to use. Sequenced commits are the default only
+where they win on p99, in calm and through faults.
 
 ## The problem
 
@@ -48,6 +47,7 @@ after the send. A client that loses its answer resends the part, or sends a canc
 
 Each is a `Rule` in the model, with a test that the search finds a broken promise without it.
 `go test ./internal/lab/commitmodel -v -run Needed/QuestionSeals` prints the steps for one. They are not the shortest.
+Each is also [planted as a bug](../docs/planted-bugs.md) in the product.
 
 | Rule | What the product must do | Without it |
 |---|---|---|
@@ -65,7 +65,7 @@ Each is a `Rule` in the model, with a test that the search finds a broken promis
 | `BrokenSessionSeals` | A broken session seals the parts that voted in it. | Stuck lock |
 | `NewTermSeals` | A stamp does not outlive its leader's term. | Parts disagree |
 | `QuestionSeals` | A locked anchor seals itself before it answers. | Parts disagree |
-| `BusyAnchorDefers` | With a stamp or an entry in flight, it says to ask again. | Parts disagree |
+| `BusyAnchorDefers` | With its stamp in flight, it says to ask again. | Parts disagree |
 | `AbsentAnchorIsBarred` | An absent anchor replicates a rollback record first, unless a conflict or the horizon bars it. | Parts disagree |
 | `DigestsMustMatch` | A commit counts only with the asker's digest. | Two outcomes |
 | `UnsignedIsForeign` | A commit with no signature never counts, even below the horizon. | Late change |
@@ -76,10 +76,14 @@ Each is a `Rule` in the model, with a test that the search finds a broken promis
 | `BlindNeedsRollback` | A newer version does not bar a blind part, so its rollback record is always written. | Parts disagree |
 | `FindBySignature` | A question searches all versions for the signature. | Parts disagree |
 | `FloorCoversVersion` | A vote's floor is at least the newest version of the part's keys. | Lost update |
+| `SharersCommitInOrder` | A commit waits while another lock on its key might commit lower, and later in the log. | Versions out of order |
+| `StampsAscend` | A session delivers its stamps in order. | Versions out of order |
+| `VoidableCommitIsAwaited` | A commit does not follow a lower one into the log if a split may void that one. | Versions out of order |
+| `QuestionSealsWaitingStamp` | A question seals an anchor whose stamp is not yet in flight. | Stuck lock |
 
 A late change is one at or below a watermark, or a read, that lacked it.
 
-The last three rules are for **blind** transactions, which have read nothing. Their parts queue behind a lock instead of
+The last seven rules are for **blind** transactions, which have read nothing. Their parts share a lock, or queue behind it, instead of
 conflicting, which is the cure for a hot key. `FloorCoversVersion` was not in the first design. The oracle confirms its
 round and is replaced while a blind part queues. The lock's holder commits with a timestamp of the new oracle. The part
 then locks, votes in its old session, and is stamped below the version that it should overwrite.
@@ -97,7 +101,7 @@ then locks, votes in its old session, and is stamped below the version that it s
 An earlier model had passed 239 million states and missed all five. Its collection erased versions that a store keeps,
 its sessions always reopened, and its splits only sealed. More states did not make up for wrong assumptions.
 
-## The trials
+## The trials of the prototype
 
 Times are in ms, and each is the median of three runs of the prototype or of the two-phase protocol. Every history was clean.
 
@@ -160,6 +164,74 @@ With 100 stores crowded on 32 cores, at 8,000 commits a second, it was **worse t
   second between all pairs of stores, and its locks would still hold the watermark. It was not built.
 - **Parallel commit** should also take four round trips, but its locks hold the watermark too. It was not built.
 
+## What changed when the store was built
+
+`store/parts` keeps the session and each leader's progress, and `store/txn` has the locks (`part.go` and `anchor.go`).
+
+- **The right to act on a stamp belongs to the anchor's lock,** and not to all the part's locks. So whatever a split parts from
+  the anchor, or a merge brings back too late, is an ordinary secondary with no further rule. That removes the review's first fault.
+- **A commit is recorded under the transaction's start.** The model searches all versions for a signature, which on a hot key is
+  unbounded work on the store's loop. The marker `mvcc.Stamp` is found by one seek, and stays until the horizon passes the commit.
+- **The two protocols cannot name each other's locks or commits.** A two-phase command sees a part's lock as another
+  transaction's, and a part's versions have no start. The first cancel wrote an ordinary rollback, and so could free a two-phase
+  lock with the same start.
+- **"Dropped" is final, so it always has a rollback record.** A blind part that gave way to a younger lock was first told
+  "dropped" with no record. A lost copy of it could still have committed.
+- **Questions skip the pusher's ration and its tick,** and need no timestamp. A store leaves a silent session after about 150 ms,
+  so recovery runs while the oracle is being replaced. Relaying questions through the new session, as first planned, would wait for it.
+- **Anchors do not count as open transactions,** as the review had asked. One honest transaction of 64 parts would then make three stores
+  crowded. Wide transactions have a limit of their own. Near it, 600 abandoned parts with 64 anchors each, and a transfer, held the checkpoint for 1.0 s in one run.
+
+The simulation found two faults that no model had. A range was not watched while a part's locks were in flight, so
+the watermark passed its stamp. And a store went on recovering a part that a merge had given to another leader.
+
+### Hot keys: sharing in place of a queue
+
+A lock lives for three round trips: its own replication, the vote, and the commit. So with 12 ms round trips a queue
+of blind parts could take at most 27 writes a second, or 41 if each lock followed the last commit into the log. Neither was built.
+
+Blind parts have no reason to exclude each other, so they now **share** a key. Each takes its own lock and votes, and the oracle's
+stamps give the order. The key's commits must still be applied in that order, since previous values rely on it. Stamps arrive
+in order, so in calm each commit follows the last into the log and none waits. The last four rules above cover the rest.
+Without `QuestionSealsWaitingStamp`, two transactions deadlock: each has a stamp on one key that waits for the other's sealed part.
+
+With three stores and 12 ms round trips, one key took **580 writes a second of 588 offered,** each in a transaction of three keys, at a p99 lag of 17 ms.
+That is one run on four cores of a busy machine, with data in memory, and the peak was not sought:
+
+```
+rangefeed bench --scenario hot-key --only blind-writes --commit sequenced --rate 200 --stores 3 --ranges 60 --duration 5s --hot-rate 600 --round-trip 12ms
+```
+
+### A storm of transfers
+
+A change of leader seals a range's parts, and their questions seal the other parts. These are single runs of `overload-transfers`,
+with 200 transfers a second due among 20 ranges, and 3,000 commits a second, on the same cores. Times are in ms.
+
+| | Lag p99 | Commit p99 | Transfers made, of 2,000 |
+|---|---|---|---|
+| Two-phase | 282 | 103 | 1,997 |
+| Sequenced, with no wait for open parts | 635 | 1,511 | 976 |
+| All new locks wait for up to 100 ms | 405 | 808 | 1,219 |
+| Only parts that began after that wait did | 339, 645 | 447, 616 | 1,488, 1,478 |
+| The same for up to 300 ms, which was kept | 70, 82 | 325, 342 | 1,729, 1,561 |
+
+Two ranges that kept out all new locks each kept out what the other was waiting for. In every sequenced row, a new leader also ends the
+parts that it has inherited before it hands over, since recovery begins afresh with each leader. Commits are still three times as slow
+as in two phases. With two such clusters starving each other of CPU, the checkpoint stood for 8.9 s, against 6.1 s in two phases, in the third row's build.
+
+### Faults
+
+Four stores in four racks, 200 ranges and 1,500 commits a second, on four cores of a busy machine, with data in memory.
+The protocols alternated three times, and every history was clean. Each figure is the median and range of the fault's window, in ms.
+
+| | Lag p99, two-phase | Sequenced | Start to checkpoint p99, two-phase | Sequenced |
+|---|---|---|---|---|
+| `silent-oracle --duration 5s` | 83 (57–130) | 34 (26–37) | 539 (516–574) | 463 (450–470) |
+| `rack-loss --duration 1s` | 162 (160–174) | 131 (104–148) | 345 (342–392) | 366 (307–409) |
+
+So on a small cluster, lag through these faults is no longer worse than in two phases. A lost rack leaves the time from start to checkpoint about the same.
+These runs say nothing of 400 stores, where the prototype was worse.
+
 ## The model
 
 The model visits every state of one sequenced transaction of up to three parts, with resent parts, cancels and reads.
@@ -186,7 +258,13 @@ in any of these worlds.
 | split | 3,234 | 6,122,402 |
 | three parts | 16,218 | 1,447,839 |
 | two elections | 71,897 | 4,609,535 |
-| **Total** | 334,978 | 45,753,545 |
+| two sharers | 276,245 |  |
+| three sharers, with no faults |  | 98,038 |
+| three sharers of one key |  | 55,974 |
+| **Total** | 611,223 | 45,907,557 |
+
+The sharers have a coarser model of their own, with several entries in flight, but no fences, elections or failover.
+Three sharers of two keys with faults, and two of three keys, did not finish in 200 s.
 
 The small worlds and the rules' tests take about a second of CPU. Small worlds save states by giving fences to only some
 ranges. `go test ./internal/lab/commitmodel -v -large -parallel 2` adds the large ones, which take minutes.
@@ -194,31 +272,17 @@ ranges. `go test ./internal/lab/commitmodel -v -large -parallel 2` adds the larg
 **It does not cover:**
 
 - Time, load or queues, and so neither cliff, nor any bound on how long a part holds the checkpoint.
-- Two sequenced transactions at once. A blind part queues only behind the two-phase rival, so the order and fairness of
-  a queue, and deadlock between two blind transactions, are unchecked. `LateVotesAreDropped` should end such a deadlock.
+- Two sequenced transactions together with watermarks, elections or a two-phase rival. Only the simulation mixes those.
 - More than two timestamps an epoch, more than one failover, or mixtures of faults that no world lists, such as a
   failover with an election.
 - The watermark of a range that a split makes. The model checks only that the parted lock ends.
 - Raft itself, several entries in flight, moves, restores, reads of the latest value, and checks of a request's form.
-- The product's code. Nothing ties the two together until the simulation has the same rules as planted bugs.
+- The product's code. Only the planted bugs tie the two together.
 
 States are remembered by a 64-bit hash, so there is a very small chance that a search skips one.
 
-## The order in which to build it
+## Still open
 
-1. Let clients keep several requests for timestamps in flight. That alone took the time from send to checkpoint, with
-   12 ms round trips, from 225 / 432 to 181 / 323.
-2. Build sessions, parts and recovery together, first in the simulation, with a planted bug for each rule. Include the
-   review's five fixes, the window of votes and adaptive timeouts from the start. Relay recovery's questions through the
-   new session, count each anchor against the limit of open transactions, and push fences only while parts are in use.
-   Keep votes through splits: sealing there made p99 lag in a storm of splits 110 ms instead of 66.
-3. Teach `verify` and the hostile tests about parts. Examine restores, `abort`, `status` and metrics, which the
-   prototype ignored.
-4. Add the public call and its limits, and move our writers to it. TiKV's Go client keeps committing in two phases.
-5. Overlap the oracle's round with the lock, and take start timestamps beforehand.
-6. Measure on 100 crowded stores, and on 400 through an oracle's failover. If p99 from send to checkpoint does not
-   clearly fall, two-phase commits stay the default.
-7. Add a second sequenced transaction to the model, and then let blind writes queue.
-
-One question is open. A sealed part held its watermark for the whole of an 800 ms disk stall, where two-phase
-locks held it for 50 ms. An absent anchor could promise a bound at once, but that must be modelled first.
+- A sealed part held its watermark for the whole of an 800 ms disk stall in the prototype, where two-phase locks held it for 50 ms.
+  An absent anchor could promise a bound at once, but that must be modelled first.
+- A sealed part waits for every other anchor, even once one has rolled back. To stop there would shorten recovery beside a lost range, and is not modelled either.
