@@ -84,7 +84,7 @@ func (p *process) part(req *pb.PartRequest) {
 
 // RunWithPartings simulates a seed in which a store parts from a peer, and then restarts while that peer is away.
 func RunWithPartings(seed uint64, logf func(format string, args ...any)) Result {
-	w := newWorld(seed, logf)
+	w := newStorm(seed, logf)
 	return w.play(func() {
 		w.drawLimits()
 		w.encore, w.stormEnd = (*actor).betrayAParting, time.Second

@@ -24,8 +24,11 @@ type sequencing struct {
 	sent   []*sequenced
 }
 
-// mixProtocols has half of a run's transactions sent in parts.
-func (w *world) mixProtocols() {
+// mixProtocols has half of a run's transactions sent in parts, on two seeds of three.
+func (w *world) mixProtocols(seed uint64) {
+	if seed%3 == 0 {
+		return
+	}
 	w.sequencing = sequencing{office: w.newOffice(), stamps: map[timestamp.TS]timestamp.TS{}, voted: map[sequence.Part]bool{}}
 }
 
