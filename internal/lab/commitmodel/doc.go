@@ -1,6 +1,6 @@
 // Package commitmodel checks the sequenced commit protocol by visiting every state of small cases.
 //
-// The model is the specification of packages sequence and store/parts, and internal/lab/mutants undoes each of its rules in them.
+// The model is the specification of packages sequence and store/parts, and internal/lab/mutants undoes its rules in them.
 // journal/sequenced-commits.md explains the protocol and what the model leaves out.
 //
 // A [World] bounds one case: a sequenced transaction of up to three parts, the faults that it meets,
