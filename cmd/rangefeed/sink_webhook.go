@@ -1,0 +1,43 @@
+package main
+
+import (
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+	"github.com/rangefeed/rangefeed/internal/sink/webhook"
+)
+
+func init() { registerUnder("sink", newSinkWebhook) }
+
+func newSinkWebhook() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "webhook",
+		Short: "Post the feed to an HTTP endpoint, in ordered and signed batches",
+		Long: `Post every change as JSON, one request at a time, until the endpoint answers with
+a success. A batch is stored in the outbox first, so a repeat of it has the same
+id and the same bytes. Requests are signed as Standard Webhooks prescribes.`,
+		Example: `  export RANGEFEED_SECRET=whsec_$(openssl rand -base64 32)
+  rangefeed sink webhook --name dispatch --to https://dispatch.example/changes`,
+	}
+	var cfg webhook.Config
+	f := cmd.Flags()
+	f.StringVar(&cfg.URL, "to", "", "the endpoint's `URL` (required)")
+	f.StringVar(&cfg.Secret, "secret", "", "the `SECRET` that signs requests (default: one that is made and kept in the outbox, as the file secret)")
+	f.StringVar(&cfg.Outbox, "outbox", "rangefeed-outbox", "a `DIR`, or s3://BUCKET/PREFIX, for the sink's progress and its last batches")
+	f.StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of an S3 service other than Amazon's")
+	f.BoolVar(&cfg.Before, "before", false, "add each change's previous value")
+	require(cmd, "to")
+	return sinkVerb(cmd, "table", 500*time.Millisecond, func(_ string, set *tables.Set) (sink.Destination, error) {
+		if !strings.HasPrefix(cfg.Outbox, "s3://") {
+			if err := refuseUnused(cmd, "unless --outbox begins with s3://", "s3-endpoint"); err != nil {
+				return nil, err
+			}
+		}
+		cfg.Tables = set
+		return webhook.New(cfg)
+	})
+}

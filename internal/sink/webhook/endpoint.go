@@ -1,0 +1,135 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/rangefeed/rangefeed/client/ndjson"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+)
+
+const (
+	// maxBatchBytes is under the 1 MiB that nginx and others take by default.
+	maxBatchBytes  = 1_000_000
+	requestTimeout = time.Minute
+	maxRetryAfter  = 10 * time.Minute
+	secretPrefix   = "whsec_"
+	minSecretBytes = 24
+	maxAnswerBytes = 64 << 10
+)
+
+var errTooLarge = errors.New("too large")
+
+// An endpoint takes requests that are signed as Standard Webhooks prescribes.
+type endpoint struct {
+	url    *url.URL
+	signer *webhooks.Webhook
+	client http.Client
+	// hasTaken says that it has answered this process with a success, so its address and the secret are right.
+	hasTaken atomic.Bool
+	// limit is the size of the batches that are staged from now on.
+	limit atomic.Int64
+}
+
+func newEndpoint(address string) (*endpoint, error) {
+	to, err := url.Parse(address)
+	if err != nil || to.Scheme != "http" && to.Scheme != "https" || to.Host == "" {
+		return nil, errors.New("the endpoint must be a URL that begins with https:// or http://") // The URL may hold a token.
+	}
+	e := &endpoint{url: to, client: http.Client{Timeout: requestTimeout}}
+	// After most redirects a client sends GET with no body, and the success of that would lose the batch.
+	e.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	e.limit.Store(maxBatchBytes)
+	return e, nil
+}
+
+func (e *endpoint) setSecret(secret string) error {
+	key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(strings.TrimSpace(secret), secretPrefix))
+	if err != nil || len(key) < minSecretBytes {
+		return sink.Fatal(fmt.Errorf("the secret must be at least %d bytes in base64: make one with `echo whsec_$(openssl rand -base64 32)`", minSecretBytes))
+	}
+	e.signer, err = webhooks.NewWebhookRaw(key)
+	return err
+}
+
+func (e *endpoint) batchBytes() int { return int(e.limit.Load()) }
+
+// send posts a batch. One that is too large is halved, which gives the same requests each time.
+func (e *endpoint) send(ctx context.Context, first mark, events [][]byte) error {
+	last := first.event + uint64(len(events)) - 1
+	body := ndjson.AppendField([]byte("{"), "stream", []byte(first.stream))
+	body = fmt.Appendf(body, `,"first":%d,"last":%d,"events":[%s]}`, first.event, last, bytes.Join(events, []byte(",")))
+	// A signature joins the id to the rest with a dot, so the id must have none.
+	err := e.post(ctx, fmt.Sprintf("%s-%d-%d", strings.ReplaceAll(first.stream, ".", "-"), first.event, last), body)
+	if !errors.Is(err, errTooLarge) {
+		return err
+	}
+	if len(events) == 1 {
+		heading, _, _ := bytes.Cut(events[0], []byte(`,"value`))
+		heading, _, _ = bytes.Cut(heading, []byte(`,"before`))
+		return sink.Fatal(fmt.Errorf("%s refuses a request of %d bytes with the one event %.300s: raise its limit on the size of a body, or its proxy's, and start the sink again",
+			e.url.Host, len(body), heading))
+	}
+	e.limit.Store(min(e.limit.Load(), int64(len(body)/2)))
+	half := len(events) / 2
+	if err := e.send(ctx, first, events[:half]); err != nil {
+		return err
+	}
+	return e.send(ctx, mark{first.stream, first.event + uint64(half)}, events[half:])
+}
+
+func (e *endpoint) post(ctx context.Context, id string, body []byte) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url.String(), bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	signature, err := e.signer.Sign(id, now, body)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set(webhooks.HeaderWebhookID, id)
+	req.Header.Set(webhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	req.Header.Set(webhooks.HeaderWebhookSignature, signature)
+	resp, err := e.client.Do(req)
+	if err != nil {
+		return fmt.Errorf("post to %s: %w", e.url.Host, errors.Unwrap(err)) // The wrapper has the whole URL.
+	}
+	defer resp.Body.Close()
+	answer, _ := io.ReadAll(io.LimitReader(resp.Body, maxAnswerBytes)) // The status is all that counts.
+	err = fmt.Errorf("%s answers %s: %.200q", e.url.Host, resp.Status, bytes.TrimSpace(answer))
+	switch code := resp.StatusCode; {
+	case code/100 == 2:
+		e.hasTaken.Store(true)
+		return nil
+	case code == http.StatusRequestEntityTooLarge:
+		return errTooLarge
+	case code == http.StatusGone, !e.hasTaken.Load() && code < 500 && code != http.StatusRequestTimeout && code != http.StatusTooManyRequests:
+		return sink.Fatal(fmt.Errorf("%w; check --to, which must not redirect, and that the endpoint has the same secret", err))
+	}
+	sleep.For(ctx, min(retryAfter(resp.Header.Get("Retry-After")), maxRetryAfter))
+	return err
+}
+
+// retryAfter reads a number of seconds or a date. Anything else asks for no wait.
+func retryAfter(header string) time.Duration {
+	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	at, _ := http.ParseTime(header)
+	return max(time.Until(at), 0)
+}

@@ -1,0 +1,140 @@
+package webhook
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rangefeed/rangefeed/internal/objects"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// An outbox holds one partition's last commit.
+type outbox struct {
+	objects objects.Store
+	slot    string
+}
+
+// A commit is some batches, and the progress that the sink has made once they are posted.
+type commit struct {
+	Number uint64 `json:"number"` // From 1.
+	// Stream names the sequence in which the events are numbered, and Events is how many it has had.
+	Stream   string        `json:"stream"`
+	Events   uint64        `json:"events"`
+	Batches  []batch       `json:"batches"`
+	Progress sink.Progress `json:"progress"`
+	// Count and Digest sum the changes since the last checkpoint event.
+	Count  uint64 `json:"count"`
+	Digest uint64 `json:"digest,string"`
+}
+
+// A batch is a file with one event on each line.
+type batch struct {
+	File     string `json:"file"`
+	First    uint64 `json:"first"` // The number of its first event.
+	Checksum uint64 `json:"checksum,string"`
+}
+
+func (o outbox) commits() string { return o.slot + "/commits/" }
+func (o outbox) batches() string { return o.slot + "/batches/" }
+
+func (o outbox) commitPath(number uint64) string { return fmt.Sprintf("%s%020d", o.commits(), number) }
+
+// numberOf returns the commit that a file belongs to, or 0 if it is not ours.
+func numberOf(name string) uint64 {
+	digits, _, _ := strings.Cut(name, "-")
+	if number, err := strconv.ParseUint(digits, 10, 64); err == nil {
+		return number
+	}
+	return 0
+}
+
+func (o outbox) highest(ctx context.Context) (number uint64, err error) {
+	names, err := o.objects.List(ctx, o.commits(), "")
+	for _, name := range names {
+		number = max(number, numberOf(name))
+	}
+	return number, err
+}
+
+// last returns the zero commit if there is none.
+func (o outbox) last(ctx context.Context) (c commit, _ error) {
+	for previous := uint64(0); ; {
+		number, err := o.highest(ctx)
+		if err != nil || number == 0 {
+			return c, err
+		}
+		data, err := o.objects.Read(ctx, o.commitPath(number))
+		if errors.Is(err, fs.ErrNotExist) && number > previous { // Its owner has gone on.
+			previous = number
+			continue
+		} else if err != nil {
+			return c, err
+		}
+		if json.Unmarshal(data, &c) != nil || c.Number != number || c.Progress.Version == 0 {
+			return commit{}, damaged(o.commitPath(number))
+		}
+		return c, nil
+	}
+}
+
+func damaged(path string) error {
+	return sink.Fatal(fmt.Errorf("%s in the outbox is damaged; put it back, or start a sink with a new --name, which sends every key again", path))
+}
+
+// stage stores a batch for a commit that is yet to be made.
+func (o outbox) stage(ctx context.Context, number, first uint64, lines []byte) (batch, error) {
+	b := batch{File: fmt.Sprint(number, "-", rand.Text()), First: first, Checksum: xxhash.Sum64(lines)}
+	return b, o.objects.Write(ctx, o.batches()+b.File, lines)
+}
+
+func (o outbox) read(ctx context.Context, b batch) ([]byte, error) {
+	lines, err := o.objects.Read(ctx, o.batches()+b.File)
+	if err == nil && xxhash.Sum64(lines) != b.Checksum {
+		err = damaged(o.batches() + b.File)
+	}
+	return lines, err
+}
+
+// decide makes c the last commit, unless another copy has made one with its number, even if that has since been removed.
+func (o outbox) decide(ctx context.Context, c commit) error {
+	data, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	expect := func(number uint64) error {
+		highest, err := o.highest(ctx)
+		if err == nil && highest != number {
+			err = fmt.Errorf("the outbox is at commit %d, and this copy at %d", highest, number)
+		}
+		return err
+	}
+	if err := expect(c.Number - 1); err != nil { // An outbox that has been emptied or set back must be noticed too.
+		return err
+	}
+	if err := o.objects.Write(ctx, o.commitPath(c.Number), data); err != nil {
+		return err
+	}
+	return expect(c.Number)
+}
+
+// prune removes all that belongs to the commits before one.
+func (o outbox) prune(ctx context.Context, number uint64) (err error) {
+	for _, directory := range []string{o.commits(), o.batches()} {
+		names, listErr := o.objects.List(ctx, directory, "")
+		for _, name := range names {
+			if n := numberOf(name); 0 < n && n < number {
+				err = errors.Join(err, o.objects.Remove(ctx, directory+name))
+			}
+		}
+		err = errors.Join(err, listErr)
+	}
+	return err
+}

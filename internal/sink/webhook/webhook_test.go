@@ -1,0 +1,157 @@
+package webhook
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+const secret = "whsec_MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTIz"
+
+// A receiver answers in the test's own goroutine.
+type receiver struct {
+	t      *testing.T
+	outbox string
+	answer func(w http.ResponseWriter, body string)
+	taken  []string // The id and body of each request that it has answered with a success.
+}
+
+func (r *receiver) RoundTrip(req *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(req.Body)
+	w := httptest.NewRecorder()
+	if r.answer != nil {
+		r.answer(w, string(body))
+	}
+	if w.Code == http.StatusOK {
+		r.taken = append(r.taken, req.Header.Get("Webhook-Id")+" "+string(body))
+	}
+	return w.Result(), err
+}
+
+func (r *receiver) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+// open connects as a new process does.
+func (r *receiver) open() (sink.Writer, error) {
+	d, err := New(Config{URL: "http://receiver.invalid/hook?token=hidden", Secret: secret, Outbox: r.outbox, Tables: tables.Default("kv")})
+	r.must(err)
+	d.endpoint.client.Transport = r
+	w, _, err := d.Open(r.t.Context(), sink.Session{Name: "hook", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }})
+	return w, err
+}
+
+func newReceiver(t *testing.T) (*receiver, sink.Writer) {
+	r := &receiver{t: t, outbox: t.TempDir()}
+	w, err := r.open()
+	r.must(err)
+	r.must(r.commit(w, 1, 0, 0))
+	return r, w
+}
+
+func (r *receiver) commit(w sink.Writer, ts client.Timestamp, changes, valueBytes int) error {
+	for i := range changes {
+		r.must(w.Write(r.t.Context(), []client.Change{{TS: ts, Key: fmt.Append(nil, "key", i), Value: []byte(strings.Repeat("v", valueBytes))}}))
+	}
+	return w.Commit(r.t.Context(), sink.Progress{Version: sink.ProgressVersion, Checkpoint: ts})
+}
+
+func TestARepeatHasTheSameIDsAndBytesEvenIfItsBatchWasHalved(t *testing.T) {
+	r, w := newReceiver(t)
+	refusals := 0
+	r.answer = func(w http.ResponseWriter, body string) {
+		if len(body) > 100_000 {
+			refusals++
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		}
+	}
+	r.must(r.commit(w, 2, 1500, 1000))
+	first := strings.Join(r.taken, "\n")
+	if got := strings.Count(first, `"op":"put"`); got != 1500 || refusals == 0 {
+		t.Fatalf("%d changes arrived, after %d refusals", got, refusals)
+	}
+	r.taken = nil
+	successor, err := r.open()
+	r.must(err)
+	if strings.Join(r.taken, "\n") != first {
+		t.Error("the successor has repeated the commit in other requests")
+	}
+	refusals = 0
+	if r.must(r.commit(successor, 3, 1500, 1000)); refusals > 0 {
+		t.Errorf("%d later batches were too large as well", refusals)
+	}
+	if err := r.commit(successor, 4, 1, 200_000); err == nil || !strings.Contains(err.Error(), `"key":"key0"`) || strings.Contains(err.Error(), "vvv") {
+		t.Errorf("a change that can never fit gave %v", err)
+	}
+}
+
+func TestAStaleCopyPostsNothingThoughItsNumberIsFreeAgain(t *testing.T) {
+	r, stale := newReceiver(t)
+	successor, err := r.open()
+	r.must(err)
+	for ts := range client.Timestamp(4) {
+		r.must(r.commit(successor, ts+2, 1, 1))
+	}
+	if err := r.commit(stale, 2, 2, 1); err == nil || len(r.taken) != 4 {
+		t.Errorf("it gave %v, and there were %d requests", err, len(r.taken))
+	}
+	r.must(r.commit(successor, 9, 1, 1)) // It removes what the stale copy has staged.
+	if files, _ := filepath.Glob(r.outbox + "/hook.0/*/*"); len(files) != 2 {
+		t.Errorf("the outbox keeps %v", files)
+	}
+}
+
+func TestADamagedBatchIsNotPosted(t *testing.T) {
+	r, w := newReceiver(t)
+	r.must(r.commit(w, 2, 1, 1))
+	files, _ := filepath.Glob(r.outbox + "/hook.0/batches/*")
+	r.must(os.WriteFile(files[0], []byte("{}\n"), 0o600))
+	if _, err := r.open(); err == nil || !strings.Contains(err.Error(), "damaged") || len(r.taken) != 1 {
+		t.Errorf("it gave %v, and there were %d requests", err, len(r.taken))
+	}
+}
+
+func TestOnlyASuccessCountsAsTaken(t *testing.T) {
+	for _, c := range []struct {
+		code           int
+		worked, advice bool
+	}{{302, false, true}, {401, false, true}, {401, true, false}, {410, true, true}, {429, false, false}, {503, false, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			r, w := newReceiver(t)
+			if c.worked {
+				r.must(r.commit(w, 2, 0, 0))
+			}
+			r.answer = func(w http.ResponseWriter, _ string) {
+				w.Header().Set("Location", "/login")
+				w.Header().Set("Retry-After", "30")
+				w.WriteHeader(c.code)
+				r.answer, r.taken = nil, nil
+			}
+			began := time.Now()
+			err := r.commit(w, 3, 1, 1)
+			if err == nil || strings.Contains(err.Error(), "check --to") != c.advice || strings.Contains(err.Error(), "hidden") {
+				t.Fatalf("%+v gave %v", c, err)
+			}
+			if waited := time.Since(began); !c.advice && waited != 30*time.Second {
+				t.Errorf("%+v: it waited for %s", c, waited)
+			}
+			if _, err := r.open(); err != nil || len(r.taken) != 1 || !strings.Contains(r.taken[0], "key0") {
+				t.Errorf("%+v: the next start gave %v, and posted %v", c, err, r.taken)
+			}
+		})
+	}
+}
