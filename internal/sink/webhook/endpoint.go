@@ -18,7 +18,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client/ndjson"
 	"github.com/rangefeed/rangefeed/internal/sink"
-	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -121,7 +120,10 @@ func (e *endpoint) post(ctx context.Context, id string, body []byte) error {
 	case code == http.StatusGone, !e.hasTaken.Load() && code < 500 && code != http.StatusRequestTimeout && code != http.StatusTooManyRequests:
 		return sink.Fatal(fmt.Errorf("%w; check --to, which must not redirect, and that the endpoint has the same secret", err))
 	}
-	sleep.For(ctx, min(retryAfter(resp.Header.Get("Retry-After")), maxRetryAfter))
+	select {
+	case <-time.After(min(retryAfter(resp.Header.Get("Retry-After")), maxRetryAfter)):
+	case <-ctx.Done():
+	}
 	return err
 }
 
