@@ -30,7 +30,10 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [store-shape](store-shape.md): how `replica.Host` was taken apart, where Raft is drained, and why applying only lists its results.
 - [raft-path](raft-path.md): what etcd/raft costs the loop, steady followers that do without it, and one proposal for a range's writes of a turn.
 - [cheap-steps](cheap-steps.md): six small changes for speed, each measured alone and kept as a patch.
-- [sequenced-commits](sequenced-commits.md): a commit protocol whose locks hold no watermark. It is modelled, but not yet in the product.
+- [sequenced-commits](sequenced-commits.md): a commit protocol whose locks hold no watermark, its rules and model, and how blind writes share a hot key.
+- [the-default-commit-protocol](the-default-commit-protocol.md): which protocol is the default and why; sessions, `kv.Connect` and the ids of `/v1/txn`.
+- [store-cpu](store-cpu.md): what a commit costs a store, where the tail of the lag came from, and what limits the peak.
+- [quiet-cluster](quiet-cluster.md): what an idle store did, and why less is safe.
 
 ## Control
 
@@ -80,6 +83,19 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sink-limits](sink-limits.md): one rule for a destination's limits of size, time and rate.
 - [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, and what becomes of older indexes.
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
+- [closing-a-period](closing-a-period.md): how a close avoids reading the whole table.
+- [withholding](withholding.md): where fields are omitted or masked and rows filtered, and how billing is still audited.
+- [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
+- [standby-sinks](standby-sinks.md): how a second copy of a sink knows when to take over.
+- [webhooks](webhooks.md): why a webhook's batches go through an outbox.
+
+## Stores that hold more than their memory
+
+- [parked-reads](parked-reads.md): the loop never reads the disk, and Bloom filters as properties of blocks.
+- [collection](collection.md): collection follows the garbage.
+- [full-stores](full-stores.md): a full store's files.
+- [rolling-snapshots](rolling-snapshots.md): a snapshot from all stores at once, with a small position, and lanes for previous values.
+- [moving-data](moving-data.md): when to repair, fewer moves, balance by bytes and free space, and ingestion.
 
 ## Operating
 
@@ -89,6 +105,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [hot-keys-in-status](hot-keys-in-status.md): when a key or a refusal is worth showing, and to whom.
 - [web-page](web-page.md): a page that works when the cluster does not.
 - [cluster-version](cluster-version.md): one number for all formats between nodes and on their disks.
+- [parting](parting.md): how a store restarts while a peer is away, and the minutes a year that it saves.
+- [permits-and-upgrades](permits-and-upgrades.md): why permits never expire, and what a rolling upgrade costs.
+- [ready-through-hand-overs](ready-through-hand-overs.md): why several roll calls add up to `ready`.
 - [copied-directories](copied-directories.md): birth times, a restored cluster's new id, and declared losses.
 - [online-backup](online-backup.md): a backup's files, why the command drives the stores, and why a restore goes through Raft.
 - [import](import.md): why an import checks the whole file first, and resumes without a file of progress.
