@@ -150,3 +150,10 @@ func FuzzBytesComeBackExactly(f *testing.F) {
 		}
 	})
 }
+
+func TestABodyMayBeginWithAByteOrderMark(t *testing.T) {
+	p := Body(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader("\ufeff{\"id\": \"\ufeffa\"}\r\n")), 100)
+	if id, _ := p.String("id"); p.Err() != nil || id != "\ufeffa" {
+		t.Errorf("got %q and %v", id, p.Err())
+	}
+}

@@ -60,7 +60,7 @@ func Body(w http.ResponseWriter, r *http.Request, maxBytes int64) *Params {
 		p.Fail("cannot read the body: %v", err)
 	default:
 		p.err = Query(r).Err()
-		p.addFields(body)
+		p.addFields(bytes.TrimPrefix(body, []byte("\ufeff"))) // Some editors begin a file with a byte order mark.
 	}
 	return p
 }
