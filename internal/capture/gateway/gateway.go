@@ -23,8 +23,8 @@ import (
 const (
 	// maxBodyBytes has room for the largest value in base64, in a condition and in a put.
 	maxBodyBytes = 12 << 20
-	// Requests wait while the bodies of those under way come to maxOpenBytes. Each counts as at
-	// least minRequestBytes, since it may also read large values.
+	// Requests wait while the bodies of those under way in their room come to maxOpenBytes. Each counts
+	// as at least minRequestBytes, since it may also read large values.
 	maxOpenBytes, minRequestBytes = 32 << 20, 128 << 10
 	// callTimeout outlasts any failover.
 	callTimeout = 15 * time.Second
@@ -34,7 +34,8 @@ const (
 type Gateway struct {
 	cfg     kv.Config
 	cluster func() uint64
-	room    *semaphore.Weighted
+	// Requests of up to minRequestBytes have room of their own, so that they never wait behind slow uploads.
+	smallRoom, largeRoom *semaphore.Weighted
 
 	connecting *semaphore.Weighted // Guards db.
 	db         *kv.DB
@@ -42,13 +43,20 @@ type Gateway struct {
 
 // New adds the routes to a node. cluster returns the id of the node's cluster, which a restore changes.
 func New(n *node.Node, control []string, cluster func() uint64) *Gateway {
-	g := &Gateway{cfg: kv.Config{Control: control}, cluster: cluster, room: semaphore.NewWeighted(maxOpenBytes), connecting: semaphore.NewWeighted(1)}
+	g := newGateway(control, cluster)
 	if n.Certs != nil {
 		g.cfg.CA, g.cfg.Cert, g.cfg.Key = n.Certs.Files()
 	}
 	n.HTTP.Route("POST /v1/txn", g.bounded(g.postTxn))
 	n.HTTP.Route("GET /v1/kv", g.bounded(g.getKV))
 	return g
+}
+
+func newGateway(control []string, cluster func() uint64) *Gateway {
+	return &Gateway{
+		cfg: kv.Config{Control: control}, cluster: cluster, connecting: semaphore.NewWeighted(1),
+		smallRoom: semaphore.NewWeighted(maxOpenBytes), largeRoom: semaphore.NewWeighted(maxOpenBytes),
+	}
 }
 
 // Close ends the connection to the cluster. Call it once the node has stopped serving.
@@ -66,11 +74,14 @@ func (g *Gateway) bounded(handle handler) handler {
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
 		r = r.WithContext(ctx)
-		size := weigh(r)
-		if g.room.Acquire(ctx, size) != nil {
+		size, room := weigh(r), g.smallRoom
+		if size > minRequestBytes {
+			room = g.largeRoom
+		}
+		if room.Acquire(ctx, size) != nil {
 			return httpapi.Unavailable("this node has too many transactions under way; try again")
 		}
-		defer g.room.Release(size)
+		defer room.Release(size)
 		return handle(w, r)
 	}
 }
