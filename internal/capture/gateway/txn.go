@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -21,6 +22,8 @@ const (
 	conditionsPerRead = 16
 	// markerPrefix begins the keys that stand for ids. They are only locked, and never get a value.
 	markerPrefix = "\xff\xffrangefeed/txn/"
+	// A request with an id also locks its marker with one of these suffixes, which tells its outcome.
+	writtenSuffix, failedSuffix = "/written", "/failed"
 )
 
 var errAnswered = errors.New("a transaction with this id has committed")
@@ -93,8 +96,6 @@ func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
 	if t.marker == nil && len(t.conditions) == 0 {
 		return db.Write(ctx, t.writes...)
 	}
-	// A request with an id whose conditions fail commits all the same, with no writes, and with this second marker.
-	failedMarker := slices.Concat(t.marker, []byte("/failed"))
 	var first kv.Timestamp
 	var failure error
 	ts, err := db.Update(ctx, func(tx *kv.Txn) (err error) {
@@ -102,7 +103,7 @@ func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
 			if first, err = tx.Once(ctx, t.marker); err != nil {
 				return err
 			} else if first != 0 {
-				return firstAnswer(ctx, tx, failedMarker, first)
+				return t.firstAnswer(ctx, tx, first)
 			}
 		}
 		switch failure, err = t.check(ctx, tx); {
@@ -110,8 +111,8 @@ func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
 			return err
 		case failure == nil:
 			return t.stage(tx)
-		case t.marker != nil:
-			return tx.Lock(failedMarker)
+		case t.marker != nil: // It commits all the same, with no writes, so that a repeat gets the same answer.
+			return tx.Lock(t.outcomeMarker(failedSuffix))
 		}
 		return nil
 	})
@@ -124,14 +125,18 @@ func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
 	return ts, failure
 }
 
-func firstAnswer(ctx context.Context, tx *kv.Txn, failedMarker []byte, first kv.Timestamp) error {
-	switch failed, err := tx.Once(ctx, failedMarker); {
-	case err != nil:
-		return err
-	case failed == first:
-		return conditionFailed("a condition did not hold when this id was first sent")
+func (t txn) outcomeMarker(suffix string) []byte { return slices.Concat(t.marker, []byte(suffix)) }
+
+// firstAnswer finds the outcome of the request that committed this id's marker. One
+// marker's absence proves nothing, since the horizon may pass that commit at any moment.
+func (t txn) firstAnswer(ctx context.Context, tx *kv.Txn, first kv.Timestamp) error {
+	if ts, err := tx.Once(ctx, t.outcomeMarker(writtenSuffix)); err != nil || ts == first {
+		return cmp.Or(err, errAnswered)
 	}
-	return errAnswered
+	if ts, err := tx.Once(ctx, t.outcomeMarker(failedSuffix)); err != nil || ts == first {
+		return cmp.Or(err, conditionFailed("a condition did not hold when this id was first sent"))
+	}
+	return httpapi.Unavailable("this id was used before, and the horizon has just passed its outcome; if you send it again, it counts as new")
 }
 
 // check returns the answer for the first condition that does not hold, or nil.
@@ -161,6 +166,9 @@ func (t txn) check(ctx context.Context, tx *kv.Txn) (failure, err error) {
 
 // stage locks the keys of the conditions too, so that those still hold at the commit timestamp.
 func (t txn) stage(tx *kv.Txn) (err error) {
+	if t.marker != nil {
+		err = tx.Lock(t.outcomeMarker(writtenSuffix))
+	}
 	for _, w := range t.writes {
 		if w.Delete {
 			err = errors.Join(err, tx.Delete(w.Key))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -19,6 +20,7 @@ func TestKeysOverHTTP(t *testing.T) {
 			s.checkBadTransactions()
 			s.checkRaces()
 			s.checkIDs()
+			s.checkIDsAtTheHorizon()
 		})
 	}
 }
@@ -117,5 +119,29 @@ func (s site) checkIDs() {
 	}
 	if audit := decode[struct{ Count int }](s.call(s.control, "GET /v1/audit?from=%d&until=%d", before, s.now())); audit.Count != 2 {
 		s.Fatalf("there were %d changes, want the put and the delete", audit.Count)
+	}
+}
+
+// The horizon may pass an id's commit while a repeat is looking up its outcome.
+func (s site) checkIDsAtTheHorizon() {
+	var done atomic.Bool
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer done.Store(true)
+	for i := range 16 {
+		callers.Go(func() {
+			for !done.Load() {
+				r := s.call(s.capture, `POST /v1/txn {"id":"untrue-%d","if":[{"key":"none","value":"1"}],"delete":[{"key":"a"}]}`, i)
+				if r.status != 409 && r.status != 503 {
+					s.Errorf("a transaction whose condition never held got %d %s", r.status, r.body)
+					return
+				}
+			}
+		})
+	}
+	for range 5 {
+		now := s.now()
+		s.call(s.control, "GET /v1/audit?from=%d&until=%d", now-1, now).is(200) // It waits until now is resolved.
+		s.call(s.control, `POST /v1/gc {"horizon":"%d","force":true}`, now).is(200)
 	}
 }
