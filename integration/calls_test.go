@@ -3,7 +3,6 @@
 package integration
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -58,29 +56,9 @@ type caller struct {
 
 func (c caller) has(verb string) bool { return slices.Contains(strings.Fields(c.verbs), verb) }
 
-// drive runs a program that reads a call from each line, and answers on a line that begins with "@".
 func drive(t *testing.T, cmd *exec.Cmd) func(storeCall) (string, error) {
-	in, inErr := cmd.StdinPipe()
-	out, outErr := cmd.StdoutPipe()
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(t, inErr, outErr, cmd.Start())
-	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
-	lines := bufio.NewReader(out)
-	return func(c storeCall) (string, error) {
-		defer time.AfterFunc(patience, func() { _ = cmd.Process.Kill() }).Stop()
-		_, err := fmt.Fprintf(in, "%s %d %s %s\n", c.verb, c.ts, c.a, c.b)
-		for err == nil {
-			var line string
-			line, err = lines.ReadString('\n')
-			if answer, ok := strings.CutPrefix(line, "@ ok "); ok {
-				return strings.TrimSpace(answer), nil
-			} else if strings.HasPrefix(line, "@ error") {
-				return "", errors.New(line)
-			}
-		}
-		t.Errorf("%s has hung or ended at a %s: %v", cmd, c.verb, err)
-		return "", err
-	}
+	do := outside.Drive(t, cmd, patience)
+	return func(c storeCall) (string, error) { return do(fmt.Sprintf("%s %d %s %s", c.verb, c.ts, c.a, c.b)) }
 }
 
 func (l *lab) pythonCalls(kind, path string, more ...string) *exec.Cmd {
@@ -120,7 +98,7 @@ func (l *lab) stockJava(t *testing.T) []caller {
 
 func (l *lab) ourCallers(t *testing.T) []caller {
 	return []caller{
-		{"our-python", "get scan own commit", nil, drive(t, l.pythonCalls("ours", outside.Root("python")))},
+		{"our-python", "get batch scan own commit", nil, drive(t, l.pythonCalls("ours", outside.Root("python")))},
 		{"our-java-3.3.5", "get scan own commit", nil, drive(t, l.javaCalls("ours", "tikv"))},
 		{"our-java-3.3.0", "get scan own commit", nil, drive(t, l.javaCalls("ours", "tikv-old"))},
 	}

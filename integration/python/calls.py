@@ -5,6 +5,7 @@ Its arguments are "stock" or "ours", control's addresses, and perhaps a director
 import functools
 import os
 import sys
+from collections.abc import Callable
 
 MOST_ROWS = 100_000
 
@@ -62,7 +63,7 @@ def stock(control):
 
 
 def ours(control, certs=None):
-    from rangefeed.writer import Aborted, Database, Unknown
+    from rangefeed.writer import Aborted, Database, Transaction, Unknown
 
     db = Database(control, certs=certs, give_up_after=float(os.environ.get("GIVE_UP_AFTER", 60)))
 
@@ -75,6 +76,12 @@ def ours(control, certs=None):
             return show((a, value) for value in [db.snapshot(ts).get(a)] if value is not None)
         if verb == "scan":
             return show(db.snapshot(ts).scan(start=a, end=b))
+        if verb == "batch":
+            return show((db.snapshot(ts) if ts else db).batch_get(a.split(b",")).items())
+        if verb == "write":
+            return settled(lambda: db.write(dict(writes(a))))
+        if verb == "count":
+            return settled(lambda: db.update(lambda txn: count(txn, a.split(b","), b)))
         txn = db.begin()
         if verb == "own":
             txn.put(a, b"own")
@@ -82,9 +89,24 @@ def ours(control, certs=None):
         apply(txn, a)
         if verb == "lock":
             txn._prepare(sorted(txn._writes))
+        if verb in ("lock", "begin"):
             locked.append(txn)
             return ""
         return outcome(txn)
+
+    def count(txn: Transaction, counters: list[bytes], more: bytes) -> None:
+        values = txn.batch_get(counters)
+        for key in counters:
+            txn.put(key, str(int(values.get(key, 0)) + 1))
+        apply(txn, more)
+
+    def settled(commit: Callable[[], int]) -> str:
+        try:
+            return str(commit())
+        except Aborted as abort:
+            return f"aborted: {abort}"
+        except Unknown as unknown:
+            return outcome(unknown.transaction)
 
     def outcome(txn):
         while True:

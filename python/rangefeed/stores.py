@@ -1,13 +1,16 @@
 """Takes the writer's requests to control and to the leader of each range, through whatever fails or moves."""
 
 import bisect
+import contextlib
+import queue
 import random
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 try:
     import grpc
@@ -23,6 +26,8 @@ _STORE_SECONDS = 2.0
 """A request's first try gets this, and a second for each MiB. Each that runs out doubles it."""
 _STALE_SECONDS = 1.0
 """A control node that names the same failing leader for this long may be cut off, so the next is asked."""
+_ADVICE_SECONDS = 5.0
+"""Control is asked again how to commit after this long."""
 _MAX_PAUSE = 0.2
 _LOGICAL_BITS = 18
 _OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
@@ -32,6 +37,31 @@ _FINAL = {
     grpc.StatusCode.INVALID_ARGUMENT: "bad_request",
     grpc.StatusCode.OUT_OF_RANGE: "outcome_unknown",
 }
+_WITHOUT_EFFECT = "forbidden", "outcome_unknown"
+"""A request that is refused with these has done nothing, whatever an earlier copy has."""
+
+T = TypeVar("T")
+
+
+def at_once(jobs: Sequence[Callable[[], T]]) -> Iterator[T]:
+    """Runs each job in a thread, and yields the results as they come. A shared pool could starve a part that the others wait for."""
+    if len(jobs) == 1:
+        yield jobs[0]()
+        return
+    results: queue.SimpleQueue[tuple[T] | BaseException] = queue.SimpleQueue()
+
+    def run(job: Callable[[], T]) -> None:
+        try:
+            results.put((job(),))
+        except BaseException as failure:
+            results.put(failure)
+
+    for job in jobs:
+        threading.Thread(target=run, args=(job,), daemon=True).start()
+    for _ in jobs:
+        if isinstance(result := results.get(), BaseException):
+            raise result
+        yield result[0]
 
 
 class Patience:
@@ -39,6 +69,12 @@ class Patience:
 
     def __init__(self, seconds: float) -> None:
         self._seconds, self._until, self._pause = seconds, time.monotonic() + seconds, 0.005
+        self.lost = False
+        """A request to a store has had no answer, and so may have taken effect."""
+
+    def end(self) -> None:
+        """Allows no more tries. Any thread may call it."""
+        self._until = float("-inf")
 
     def wait(self, why: str) -> None:
         """Sleeps before the next try, or raises Unavailable."""
@@ -81,6 +117,7 @@ class Stores:
         self._channels: dict[str, grpc.Channel] = {}
         self._places: list[Place] = []  # Sorted, and without overlaps.
         self._preferred = 0
+        self._sequenced, self._advice_due = False, float("-inf")
         self._cluster = 0  # That of the first answer. Nodes of any other refuse us.
         self._owner = b"rangefeed-owner/" + secrets.token_bytes(16)  # No writer without this tag can commit our transactions.
 
@@ -90,9 +127,28 @@ class Stores:
         for channel in channels.values():
             channel.close()
 
-    def timestamp(self, patience: Patience) -> int:
-        ts = self._ask_control("Tso", [(2, 1)], 3, patience).message(3)
-        return ts.number(1) << _LOGICAL_BITS | ts.number(2)
+    def timestamp(self, patience: Patience, count: int = 1) -> int:
+        """Returns the first of some consecutive timestamps."""
+        last = self._ask_control("Tso", [(2, count)], 3, patience).message(3)
+        return (last.number(1) << _LOGICAL_BITS | last.number(2)) - count + 1
+
+    def sequenced(self) -> bool:
+        """Says whether the cluster asks for sequenced commits. Both protocols are always right, so an old answer will do."""
+        if time.monotonic() >= self._advice_due:
+            with contextlib.suppress(_Unanswered, Refused, Unavailable):  # Earlier builds do not have this call.
+                reply = self._send(self._control[self._preferred], "/pdpb.PD/LoadGlobalConfig", b"", _CONTROL_SECONDS)
+                self._sequenced = any((item.text(1), item.text(2)) == ("commit", "sequenced") for item in reply.messages(1))
+            self._advice_due = time.monotonic() + _ADVICE_SECONDS
+        return self._sequenced
+
+    def by_range(self, keys: list[bytes], patience: Patience) -> Iterator[list[bytes]]:
+        """Cuts sorted keys at the boundaries of ranges, as they were last known."""
+        first = 0
+        while first < len(keys):
+            bound = self._locate(keys[first], patience).end
+            end = bisect.bisect_left(keys, bound, first + 1) if bound else len(keys)
+            yield keys[first:end]
+            first = end
 
     def call(
         self, method: str, key: bytes, fields: Callable[[Place], Iterable[Field]], patience: Patience, passing: Iterable[int] = ()
@@ -107,7 +163,11 @@ class Stores:
                 if not reply.has(1):
                     return place, reply
                 why = f"{place.address}: {reply.message(1).message(6).text(1) or reply.message(1).text(1)}"
+            except (Refused, Unavailable) as failure:
+                patience.lost |= not isinstance(failure, Refused) or failure.code not in _WITHOUT_EFFECT
+                raise
             except _Unanswered as failure:
+                patience.lost = True
                 why, seconds = str(failure), seconds * (2 if failure.late else 1)
             with self._lock:
                 self._places = [other for other in self._places if other is not place]

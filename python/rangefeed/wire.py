@@ -8,6 +8,7 @@ Field = tuple[int, int | bytes]
 
 _VARINT, _FIXED64, _BYTES, _FIXED32 = 0, 1, 2, 5
 _GROUP = 8
+_PUT, _DELETE = 0, 1
 _MALFORMED = "a reply is not a protocol buffer; is that address a node's?"
 
 
@@ -28,6 +29,11 @@ def pack(fields: Iterable[Field]) -> bytes:
         else:
             parts += _varint(number << 3 | _BYTES), _varint(len(value)), value
     return b"".join(parts)
+
+
+def mutation(key: bytes, value: bytes | None) -> bytes:
+    """Returns a Mutation of TiKV's protocol. A value of None is a delete."""
+    return pack([(1, _DELETE if value is None else _PUT), (2, key), (3, value or b"")])
 
 
 class Message:

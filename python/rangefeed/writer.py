@@ -4,19 +4,25 @@ The numbers of fields are those of TiKV's kvrpcpb.proto.
 """
 
 import contextlib
+import functools
 import heapq
+import inspect
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 from .errors import Error, Refused, Unavailable
-from .stores import Patience, Place, Stores
-from .wire import Field, Message, pack
+from .one_call import BLIND, OneCall
+from .outcomes import ABORT, COMMIT_TS_EXPIRED, LOCKED, RETRYABLE, Aborted, Unknown, aborted_by, describe
+from .stores import Patience, Place, Stores, at_once
+from .wire import Field, Message, mutation
 
 __all__ = ["Aborted", "Database", "Snapshot", "Transaction", "Unknown"]
 
 _PAGE_ROWS, _PAGE_BYTES = 256, 1 << 20
+_RANGES_READ_AT_ONCE = 16
 _BATCH_BYTES = 256 << 10
 _KEY_OVERHEAD_BYTES = 32
 _LIFE_SECONDS = 10
@@ -25,20 +31,7 @@ _HEARTBEAT_SECONDS = 1
 _TIDYING_SECONDS = 2
 """How long to try to end locks. The stores end whatever is left."""
 
-_PUT, _DELETE = 0, 1
-_LOCKED, _RETRYABLE, _ABORT, _CONFLICT, _COMMIT_TS_EXPIRED = 1, 2, 3, 4, 7
-
-
-class Aborted(Error):
-    """The transaction has not committed, and never will. If `retryable`, the same work may succeed in a new one."""
-
-    def __init__(self, message: str, retryable: bool = True) -> None:
-        super().__init__(message)
-        self.retryable = retryable
-
-
-class Unknown(Error):
-    """The transaction may have committed. Do not begin it again: call its commit() again to find out."""
+_Key = TypeVar("_Key", bound=bytes | str)
 
 
 def _bytes(value: bytes | str) -> bytes:
@@ -47,12 +40,36 @@ def _bytes(value: bytes | str) -> bytes:
     return value.encode() if isinstance(value, str) else value
 
 
-def _describe(error: Message) -> str:
-    if error.has(_CONFLICT):
-        return f"another transaction has written {error.message(_CONFLICT).string(3)!r}, or has rolled this one back"
-    if error.has(_LOCKED):
-        return f"transaction {error.message(_LOCKED).number(2)} has a lock on {error.message(_LOCKED).string(3)!r}"
-    return error.text(_ABORT) or error.text(_RETRYABLE) or "the store has refused the request"
+def _read_errors(field: int, reply: Message) -> list[Message]:
+    """Returns the errors of a reply with rows. `field` has that of the whole reply."""
+    return reply.messages(field) + [pair.message(1) for pair in reply.messages(2) if pair.has(1)]
+
+
+class _Pages:
+    """Sizes the requests of one long read."""
+
+    def __init__(self) -> None:
+        self.asked = self._limit = _PAGE_ROWS
+
+    def take(self) -> int:
+        """Each try asks for fewer rows, since the last may have been too large for a reply or for the link."""
+        self.asked, self._limit = self._limit, max(self._limit // 8, 1)
+        return self.asked
+
+    def read(self, request: Callable[[], tuple[Place, Message]]) -> tuple[Place, list[tuple[bytes, bytes]]]:
+        """Returns the next page. The request calls take() for each of its tries."""
+        while True:
+            self.asked = self._limit
+            try:
+                place, reply = request()
+                break
+            except Refused:
+                if self.asked == self._limit:  # It is down to one row, or control has refused.
+                    raise
+        rows = [(pair.string(2), pair.string(3)) for pair in reply.messages(2)]
+        row_bytes = 1 + sum(len(key) + len(value) for key, value in rows) // max(len(rows), 1)
+        self._limit = min(1 + _PAGE_BYTES // row_bytes, _PAGE_ROWS)
+        return place, rows
 
 
 class Database:
@@ -70,7 +87,50 @@ class Database:
         return self._stores.timestamp(Patience(self._seconds))
 
     def begin(self) -> "Transaction":
-        return Transaction(self._stores, self.now(), self._seconds)
+        return self._begin(blind=False)
+
+    def update(self, work: Callable[["Transaction"], object]) -> int:
+        """Calls `work` with a new transaction, commits that, and returns the commit timestamp.
+
+        After a conflict, or any other retryable abort, it begins again for up to `give_up_after` seconds.
+        So `work` must have no effect outside the transaction. It raises what `work` or commit() does.
+        """
+        return self._retry(work, blind=False)
+
+    def write(self, writes: Mapping[_Key, bytes | str | None]) -> int:
+        """Commits writes that depend on no read, and so have no conflicts. A value of None is a delete."""
+
+        def work(txn: Transaction) -> None:
+            for key, value in writes.items():
+                txn.delete(key) if value is None else txn.put(key, value)
+
+        return self._retry(work, blind=True)
+
+    def batch_get(self, keys: Iterable[_Key]) -> dict[_Key, bytes]:
+        """Returns the present values of those keys that have one, all as of one timestamp."""
+        return self.snapshot().batch_get(keys)
+
+    def _begin(self, *, blind: bool) -> "Transaction":
+        # The second timestamp names a sequenced commit, which leaves the first for a two-phase one if that fails.
+        ts = self._stores.timestamp(Patience(self._seconds), count=2)
+        return Transaction(self._stores, ts, self._seconds, spare=ts + 1, blind=blind)
+
+    def _retry(self, work: Callable[["Transaction"], object], *, blind: bool) -> int:
+        patience = Patience(self._seconds)
+        while True:
+            txn = self._begin(blind=blind)
+            if inspect.iscoroutine(result := work(txn)):
+                result.close()
+                raise TypeError("update() cannot await: give it a plain function, and call it through asyncio.to_thread")
+            try:
+                return txn.commit()
+            except Aborted as abort:
+                if not abort.retryable:
+                    raise
+                try:
+                    patience.wait(str(abort))
+                except Unavailable as failure:
+                    raise aborted_by(failure) from abort
 
     def snapshot(self, ts: int | None = None) -> "Snapshot":
         return Snapshot(self._stores, self.now() if ts is None else ts, self._seconds)
@@ -103,6 +163,32 @@ class Snapshot:
         _, reply = self._read("KvGet", raw, lambda _: [(2, raw), (3, self.ts)], lambda reply: reply.messages(2))
         return None if reply.number(4) else reply.string(3)
 
+    def batch_get(self, keys: Iterable[_Key]) -> dict[_Key, bytes]:
+        """Returns the values of those keys that have one, under the keys as they were given. It asks several ranges at once."""
+        if isinstance(keys, bytes | str):
+            raise TypeError("batch_get takes a list of keys, not one key")
+        raw = {key: _bytes(key) for key in keys}
+        groups = list(self._stores.by_range(sorted({key for key in raw.values() if key not in self._writes}), Patience(self._seconds)))
+        stored: dict[bytes, bytes] = {}
+        for first in range(0, len(groups), _RANGES_READ_AT_ONCE):
+            for rows in at_once([functools.partial(self._get_all, group) for group in groups[first : first + _RANGES_READ_AT_ONCE]]):
+                stored.update(rows)
+        return {given: value for given, key in raw.items() if (value := self._writes.get(key, stored.get(key))) is not None}
+
+    def _get_all(self, keys: list[bytes]) -> list[tuple[bytes, bytes]]:
+        pages, done, end = _Pages(), 0, 0
+        rows: list[tuple[bytes, bytes]] = []
+
+        def fields(place: Place) -> list[Field]:
+            nonlocal end
+            end = done + _batch_end(keys[done : done + pages.take()], 0, place, len)
+            return [*((2, key) for key in keys[done:end]), (3, self.ts)]
+
+        while done < len(keys):
+            rows += pages.read(lambda: self._read("KvBatchGet", keys[done], fields, functools.partial(_read_errors, 5)))[1]
+            done = end
+        return rows
+
     def scan(self, prefix: bytes | str = b"", *, start: bytes | str = b"", end: bytes | str = b"") -> Iterator[tuple[bytes, bytes]]:
         """Yields keys and values in order: those with a prefix, from `start`, and below `end` unless that is empty."""
         prefix = _bytes(prefix)
@@ -114,31 +200,16 @@ class Snapshot:
         return heapq.merge(stored, sorted((key, value) for key, value in own.items() if value is not None))
 
     def _scan_stores(self, start: bytes, end: bytes) -> Iterator[tuple[bytes, bytes]]:
-        def errors(reply: Message) -> list[Message]:
-            return reply.messages(3) + [pair.message(1) for pair in reply.messages(2) if pair.has(1)]
-
-        asked = limit = _PAGE_ROWS
+        pages = _Pages()
 
         def fields(_: Place) -> list[Field]:
-            """Each try asks for fewer rows, since the last may have been too large for a reply or for the link."""
-            nonlocal asked, limit
-            asked, limit = limit, max(limit // 8, 1)
-            return [(2, start), (3, asked), (4, self.ts), (7, end)]
+            return [(2, start), (3, pages.take()), (4, self.ts), (7, end)]
 
         while not end or start < end:
-            asked = limit
-            try:
-                place, reply = self._read("KvScan", start, fields, errors)
-            except Refused:
-                if asked == limit:  # It is down to one row, or control has refused.
-                    raise
-                continue
-            rows = [(pair.string(2), pair.string(3)) for pair in reply.messages(2)]
+            place, rows = pages.read(lambda: self._read("KvScan", start, fields, functools.partial(_read_errors, 3)))
             yield from rows
-            row_bytes = 1 + sum(len(key) + len(value) for key, value in rows) // max(len(rows), 1)
-            limit = min(1 + _PAGE_BYTES // row_bytes, _PAGE_ROWS)
             # The store has checked this very version of the range, so a short page ends where that does.
-            start = rows[-1][0] + b"\0" if len(rows) == asked else place.end
+            start = rows[-1][0] + b"\0" if len(rows) == pages.asked else place.end
             if not start:
                 return
 
@@ -153,20 +224,21 @@ class Snapshot:
             if not found:
                 return place, reply
             for error in found:
-                if not error.has(_LOCKED):
-                    raise Refused("bad_request", _describe(error))
-                met.add(error.message(_LOCKED).number(2))
-            patience.wait(_describe(found[0]))
+                if not error.has(LOCKED):
+                    raise Refused("bad_request", describe(error))
+                met.add(error.message(LOCKED).number(2))
+            patience.wait(describe(found[0]))
 
 
 class Transaction(Snapshot):
     """Keeps its writes until commit(), and reads them back. To give one up before then, drop it."""
 
-    def __init__(self, stores: Stores, ts: int, seconds: float) -> None:
+    def __init__(self, stores: Stores, ts: int, seconds: float, *, spare: int = 0, blind: bool = False) -> None:
         super().__init__(stores, ts, seconds)
+        self._one_call = OneCall(stores, self._writes, BLIND if blind else ts, spare, seconds)
         self._began = self._spoke = time.monotonic()
         self._keys: list[bytes] | None = None  # Sorted, once commit() has been called. The first is the primary.
-        self._sent = 0  # So many of them may be locked.
+        self._sent = 0  # So many of them may have two-phase locks.
         self._commit_ts = 0  # Once it is set, all keys were locked, and a commit may have been sent.
         self._outcome: int | Aborted | None = None
         self._turn = threading.Lock()  # A call that its caller has given up, as asyncio does at a deadline, runs on in its thread.
@@ -189,22 +261,33 @@ class Transaction(Snapshot):
         A call waits for any that is still running. A transaction without writes returns the timestamp of its reads.
         """
         with self._turn:
-            return self._commit()
+            try:
+                return self._commit()
+            except Unknown as unknown:
+                unknown.transaction = self
+                raise
 
     def _commit(self) -> int:
         if self._keys is None:
             self._keys = sorted(self._writes)
         if self._outcome is None:
             try:
-                if self._keys and not self._commit_ts:
-                    self._prepare(self._keys)
-                self._outcome = self._decide(self._keys[0]) if self._keys else self.ts
+                self._outcome = self._send(self._keys) if self._keys else self.ts
             except Aborted as abort:
                 self._outcome = abort
             self._tidy(self._keys)
         if isinstance(self._outcome, Aborted):
             raise self._outcome
         return self._outcome
+
+    def _send(self, keys: list[bytes]) -> int:
+        """Commits as the cluster says, unless an earlier call has left one protocol unfinished."""
+        if not self._sent and (self._one_call.in_doubt or self._stores.sequenced()):
+            if (ts := self._one_call.commit(keys)) is not None:
+                return ts
+        if not self._commit_ts:
+            self._prepare(keys)
+        return self._decide(keys[0])
 
     def _prepare(self, keys: list[bytes]) -> None:
         """Locks the keys. No commit has been sent, so any failure is an abort."""
@@ -213,10 +296,8 @@ class Transaction(Snapshot):
             while done < len(keys):
                 done = self._lock_batch(keys, done)
             self._commit_ts = self._stores.timestamp(Patience(self._seconds))
-        except Refused as refusal:
-            raise Aborted(str(refusal), retryable=refusal.code == "outcome_unknown") from refusal
-        except Unavailable as failure:
-            raise Aborted(str(failure)) from failure
+        except (Refused, Unavailable) as failure:
+            raise aborted_by(failure) from failure
 
     def _lock_batch(self, keys: list[bytes], first: int) -> int:
         def size(key: bytes) -> int:
@@ -225,9 +306,7 @@ class Transaction(Snapshot):
         def fields(place: Place) -> Iterator[Field]:
             end = _batch_end(keys, first, place, size)
             self._sent = max(self._sent, end)
-            for key in keys[first:end]:
-                value = self._writes[key]
-                yield 2, pack([(1, _DELETE if value is None else _PUT), (2, key), (3, value or b"")])
+            yield from ((2, mutation(key, self._writes[key])) for key in keys[first:end])
             # A min_commit_ts above the start says that we repeat a commit that came too late, and end the primary first.
             yield 3, keys[0]
             yield from [(4, self.ts), (5, self._ttl_millis()), (10, self.ts + 1)]
@@ -244,9 +323,9 @@ class Transaction(Snapshot):
                 return _batch_end(keys, first, place, size)
             for error in errors:
                 # It waits only for an older transaction, so that two never wait for each other.
-                if not error.has(_LOCKED) or error.message(_LOCKED).number(2) > self.ts:
-                    raise Aborted(_describe(error), retryable=not error.has(_ABORT))
-            patience.wait(_describe(errors[0]))
+                if not error.has(LOCKED) or error.message(LOCKED).number(2) > self.ts:
+                    raise Aborted(describe(error), retryable=not error.has(ABORT))
+            patience.wait(describe(errors[0]))
 
     def _keep_alive(self, primary: bytes, patience: Patience) -> None:
         if time.monotonic() > self._spoke + _HEARTBEAT_SECONDS:
@@ -269,16 +348,16 @@ class Transaction(Snapshot):
                 if not reply.has(2):
                     return self._commit_ts
                 error = reply.message(2)
-                if not error.has(_COMMIT_TS_EXPIRED):
+                if not error.has(COMMIT_TS_EXPIRED):
                     break
                 # Only this answer allows another timestamp, since no copy of an earlier try can succeed after it.
                 patience.wait("each commit timestamp has reached the store too late")
                 self._commit_ts = self._stores.timestamp(patience)
-            if not error.has(_RETRYABLE) and not self._roll_back(primary, patience):
-                raise Unknown(_describe(error))
+            if not error.has(RETRYABLE) and not self._roll_back(primary, patience):
+                raise Unknown(describe(error))
         except (Refused, Unavailable) as failure:
             raise Unknown(f"transaction {self.ts} may have committed at {self._commit_ts}: {failure}") from failure
-        raise Aborted(_describe(error))
+        raise Aborted(describe(error))
 
     def _roll_back(self, primary: bytes, patience: Patience) -> bool:
         _, reply = self._stores.call("KvBatchRollback", primary, lambda _: [(2, self.ts), (3, primary)], patience)

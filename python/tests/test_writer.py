@@ -24,6 +24,9 @@ class Scripted:
     def __init__(self, *replies):
         self.replies, self.calls, self.now = list(replies), [], 100
 
+    def sequenced(self):
+        return False
+
     def timestamp(self, patience):
         self.now += 1
         return self.now
