@@ -79,7 +79,7 @@ func TestRowsCrossALinkOnWhichOneAnswerOutlastsTheLongestTimeout(t *testing.T) {
 		t.Errorf("the one row needs about a second, and has not come: %v", err)
 	}
 	// A stall of the machine is a true silence, after which the answer may be sent once more.
-	if took := time.Duration(clock.ticks.Load()) * linkTick; took > time.Duration(5+clock.stalls.Load())*time.Second {
+	if took := time.Duration(clock.ticks.Load()) * linkTick; took > time.Duration(3+clock.stalls.Load())*time.Second {
 		t.Errorf("the one row needs about a second, and has kept the link busy for %s", took)
 	}
 }
