@@ -8,12 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tikv/client-go/v2/config"
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // commit uses TiKV's own client, with nothing of ours around it.
@@ -43,6 +47,10 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 	until := must(feed.Now(c.ctx))
 	interval, ack := fmt.Sprintf("from=%s&until=%s", from, until), fmt.Sprintf(`{"ts":"%s"}`, until)
 	snapshot := fmt.Sprintf("snapshot=true&from=%s&until=%[1]s", until)
+	// Anybody can write a rolling snapshot's position, and this one claims all keys.
+	madeUp := &pb.FeedResume{Ts: uint64(from), Since: uint64(from), Until: uint64(until), Left: pb.BoundsOf(span.Set{})}
+	madeUp.Keys = xxhash.Sum64String(string(timeline.KeysOf(span.Prefixes([]byte("load/")), client.Partition{})))
+	rolling := "snapshot=rolling&" + interval + "&snapshot_resume=" + madeUp.Text()
 	if code, reply := c.as(t, certs.Admin, "ada").do(capture, "POST /v1/consumers/billing-secret/ack", ack); code != http.StatusOK {
 		t.Fatal(code, reply)
 	}
@@ -57,6 +65,7 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 		{capture, "GET /v1/feed?prefix=load/&" + snapshot, `"load/1"`},
 		{capture, "GET /v1/feed?prefix=truck/&snapshot_after=a&" + snapshot, `"truck/1"`},
 		{capture, "GET /v1/feed?prefix=load/&snapshot_after=m&" + snapshot, `"end"`},
+		{capture, "GET /v1/feed?prefix=load/&" + rolling, `"load/2"`},
 		{control, "GET /v1/audit?prefix=load/&" + interval, `"count":2`},
 		{capture, "GET /v1/feed?prefix=truck/&prefix=load/2&" + interval, `"count":2`},
 		{control, "GET /v1/audit?prefix=truck/&prefix=load/&" + interval, `"count":3`},
@@ -72,6 +81,7 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 		{capture, "GET /v1/feed?prefix=load/&prefix=s&prefix=truck/&" + interval, ""},
 		{capture, "GET /v1/feed?prefix=load/&prefix=&" + interval, ""},
 		{control, "GET /v1/audit?prefix=load/&prefix=s&" + interval, ""},
+		{capture, "GET /v1/feed?prefix=load/&snapshot_after=s&" + rolling, ""},
 		{capture, "GET /v1/feed?prefix=s&" + snapshot, ""},
 		{capture, "GET /v1/feed?prefix=load/&consumer=billing&" + interval, ""},
 		{control, "GET /v1/audit?" + interval, ""},

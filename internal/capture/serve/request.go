@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
@@ -126,6 +127,11 @@ func (r *request) check() error {
 func (r *request) authorize(ctx context.Context) error {
 	if r.consumer != "" {
 		if err := node.CheckConsumer(ctx, r.consumer); err != nil {
+			return err
+		}
+	}
+	if r.rolling && len(r.snapshotAfter) > 0 { // The feed looks that key up, and its answer depends on what it finds.
+		if err := node.CheckKeys(ctx, span.Only(span.Key(r.snapshotAfter))); err != nil {
 			return err
 		}
 	}

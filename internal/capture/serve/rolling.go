@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -36,9 +35,9 @@ type rolling struct {
 	queue       []client.Batch
 	queuedBytes int
 	queuedAt    time.Time
-	// repeatsThrough is the last row that the reader had before it resumed, until the changes have brought that again.
-	// Checkpoints are withheld meanwhile, since the reader holds rows of later changes.
-	repeatsThrough []byte
+	// repeatsThrough is the change that came with the reader's last row before it resumed, if that change is to be repeated.
+	// Checkpoints below it are withheld, since the reader holds rows of later changes.
+	repeatsThrough change.Record
 	withheld       change.Sum
 }
 
@@ -141,17 +140,31 @@ func (s *rolling) sendRows(ctx context.Context, rows change.Block) error {
 }
 
 // findRepeats is for a reader that resumes amid changes. Its last row came with a change that is still to be repeated, unless the key has changed by now.
+// It asks the stores for that change, which the feed itself lacks if a sink has dropped the key's table.
 func (s *rolling) findRepeats(ctx context.Context) error {
 	last := s.req.snapshotAfter
 	if len(last) == 0 || s.req.From == s.at.until {
 		return nil
 	}
-	return s.cfg.History.Sweep(ctx, backfill.Keys{Set: span.Only(span.Key(last))}, s.at.ts, s.req.From, func(swath backfill.Swath) error {
-		if len(slices.Concat(swath.Rows...)) > 0 {
-			s.repeatsThrough = last
+	key, unchanged := backfill.Keys{Set: span.Only(span.Key(last))}, false
+	err := s.cfg.History.Sweep(ctx, key, s.at.ts, s.req.From, func(swath backfill.Swath) error {
+		unchanged = unchanged || len(slices.Concat(swath.Rows...)) > 0
+		return nil
+	})
+	if err != nil || !unchanged {
+		return err
+	}
+	err = s.cfg.History.Scan(ctx, key, s.req.From, s.at.until, func(versions change.Block) error {
+		if s.repeatsThrough == nil && len(versions) > 0 {
+			oldest, _ := versions.Cut()
+			s.repeatsThrough, _ = change.Block(nil).Append(change.Change{TS: oldest.TS(), Key: last}).Cut()
 		}
 		return nil
 	})
+	if err != nil || s.repeatsThrough != nil {
+		return err
+	}
+	return diverged("the change that came with the row snapshot_after is gone, if that was indeed the last row received")
 }
 
 // catchUp sends the changes that have been announced, in commit order, each after the row that it replaced.
@@ -167,10 +180,7 @@ func (s *rolling) catchUp(ctx context.Context) error {
 	if err := f.sendRest(ctx); err != nil {
 		return err
 	}
-	if err := s.flush(ctx); err != nil || s.repeatsThrough == nil {
-		return err
-	}
-	return diverged("the change that came with the row snapshot_after is gone, if that was indeed the last row received")
+	return s.flush(ctx)
 }
 
 func (s *rolling) enqueue(ctx context.Context, b client.Batch) error {
@@ -238,12 +248,8 @@ func (s *rolling) originals(ctx context.Context, changes []change.Record) ([][]b
 
 func (s *rolling) rowsOf(changes []change.Record, originals [][]byte) (rows change.Block) {
 	for i, value := range originals {
-		switch key := changes[i].Key(); {
-		case value == nil:
-		case s.repeatsThrough == nil:
-			rows = rows.Append(change.Change{TS: s.at.ts, Key: key, Value: value})
-		case bytes.Equal(key, s.repeatsThrough):
-			s.repeatsThrough = nil
+		if c := changes[i]; value != nil && (s.repeatsThrough == nil || change.Compare(c, s.repeatsThrough) > 0) {
+			rows = rows.Append(change.Change{TS: s.at.ts, Key: c.Key(), Value: value})
 		}
 	}
 	return rows
@@ -255,7 +261,7 @@ func (s *rolling) asPartial(b client.Batch) client.Batch {
 	}
 	c := *b.Checkpoint
 	c.Sum, c.Partial = c.Plus(s.withheld), true
-	if b.Checkpoint, s.withheld = &c, (change.Sum{}); s.repeatsThrough != nil {
+	if b.Checkpoint, s.withheld = &c, (change.Sum{}); s.repeatsThrough != nil && c.TS < s.repeatsThrough.TS() {
 		b.Checkpoint, s.withheld = nil, c.Sum
 	}
 	return b

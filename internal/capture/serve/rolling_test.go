@@ -317,3 +317,55 @@ func TestRollingSnapshotRefusesAPositionThatDoesNotFit(t *testing.T) {
 		t.Errorf("below the horizon: %v", err)
 	}
 }
+
+// readIntoACatchUp reads a rolling snapshot up to a row under prefix that has come with a change,
+// after another such row outside prefix. It returns the options that resume there.
+func (w *world) readIntoACatchUp(prefix string) (*client.Client, *copyOf, client.Options) {
+	w.commit(put("a1", "old"), put("a2", "old"), put(prefix, "old"))
+	feed := w.dial(client.Config{}, w.startRolling(1))
+	copied := w.newCopy(backfill.Keys{})
+	w.commit(put("a1", "new"), del(prefix))
+	w.commit(del("a2"))
+	o := client.Options{From: new(copied.from), Rolling: true, Sink: true}
+	for b, err := range w.read(feed, o).Batches(testContext(w.t)) {
+		for r := range must(b, err).Rows.Records() {
+			if delete(copied.owed, string(r.Key())); string(r.Key()) == prefix {
+				o.SnapshotAfter = []byte(prefix)
+				return feed, copied, o
+			}
+		}
+		if b.Progress != nil {
+			o.SnapshotResume = b.Progress.Resume
+		}
+		if b.Checkpoint != nil {
+			o.From = new(b.Checkpoint.TS)
+		}
+	}
+	panic("the feed has no end")
+}
+
+func TestASinkResumesARollingSnapshotWithoutTheTableOfItsLastRow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	feed, copied, o := w.readIntoACatchUp("b")
+	o.Keys.Prefixes = [][]byte{[]byte("a"), []byte("k")}
+	copied.keys.Set = span.Prefixes(o.Keys.Prefixes...)
+	for b, err := range w.read(feed, o).Batches(testContext(t)) {
+		for got := range must(b, err).All() {
+			copied.take(got)
+		}
+		if c := b.Checkpoint; c != nil && !c.Partial {
+			copied.checkWhole(c.TS)
+			return
+		}
+	}
+}
+
+func TestRollingSnapshotRefusesAnUntilBelowTheChangesThatItHasAnnounced(t *testing.T) {
+	t.Parallel()
+	feed, _, o := newWorld(t).readIntoACatchUp("b")
+	o.Sink, o.Until = false, new(*o.From+1)
+	if _, err := feed.Read(testContext(t), o); err == nil || !strings.Contains(err.Error(), "give an until of at least") {
+		t.Errorf("a feed that must pass its until got %v", err)
+	}
+}
