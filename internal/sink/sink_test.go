@@ -78,9 +78,11 @@ func (f *scriptedFeed) read(_ context.Context, o client.Options) (reader, error)
 		s.feed, s.batches = &scriptedFeed{}, []client.Batch{{Rows: block(*o.From, string(o.Keys.Start))}}
 		return s, nil
 	}
-	if o.Rolling && o.SnapshotResume == "" {
-		all := pb.BoundsOf(span.Set{})
-		resume := &pb.FeedResume{Left: all, Next: all}
+	all := pb.BoundsOf(span.Set{})
+	if resume := (&pb.FeedResume{Left: all, Next: all}); o.Rolling && o.SnapshotResume != resume.Text() {
+		if o.SnapshotResume != "" || len(o.SnapshotAfter) > 0 {
+			return nil, &client.RefusedError{Message: "this feed has not given that position"}
+		}
 		s.batches = append(s.batches, client.Batch{Progress: &client.Progress{Resume: resume.Text()}, History: historyAt(*o.From)})
 	}
 	if o.Snapshot {

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -8,8 +9,15 @@ import (
 	"time"
 )
 
-// The clock is simulated, so only rests take time, while the work is real.
 func TestAllLanesOfAStepAreOwedForTheirCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	expectShareOfACore(t, 0.5)
+	runtime.GOMAXPROCS(4)
+	expectShareOfACore(t, 1)
+}
+
+// The clock is simulated, so only rests take time, while the work is real.
+func expectShareOfACore(t *testing.T, share float64) {
 	synctest.Test(t, func(t *testing.T) {
 		b, began := NewBudget(), time.Now()
 		var worked atomic.Int64
@@ -25,7 +33,7 @@ func TestAllLanesOfAStepAreOwedForTheirCores(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if rested, owed := time.Since(began), time.Duration(b.price*worked.Load()); rested < owed-minRest {
+		if rested, owed := time.Since(began), time.Duration(float64(worked.Load())/share); rested < owed-minRest {
 			t.Errorf("the next step began after %s, and %s were owed", rested, owed)
 		}
 	})
@@ -39,7 +47,7 @@ func TestStepsThatWaitForTheDiskOverlapAndOweNoRestForIt(t *testing.T) {
 		for range rounds * maxGentleSteps {
 			steps.Go(func() { _ = b.Gentle(t.Context(), func() { b.Together(8, func() { time.Sleep(wait) }) }) })
 		}
-		if steps.Wait(); time.Since(began).Truncate(wait) != rounds*wait {
+		if steps.Wait(); time.Since(began).Truncate(time.Second) != rounds*wait {
 			t.Errorf("%d rounds of steps that each wait for %s took %s", rounds, wait, time.Since(began))
 		}
 	})
