@@ -319,7 +319,7 @@ func misfitIsReplayed(t *mirrorTrial) {
 
 func oldValueDoesNotFit(t *mirrorTrial) {
 	t.declare()
-	t.write(1, `{"miles":"310"}`, 2, `{"miles": "far"}`)
+	t.write(2, `{"miles": "far"}`, 3, `{"miles":"310"}`) // The word comes first, or OpenSearch would take only numbers there.
 	t.sync(0, "")
 	t.declare("miles: bigint")
 	for range 2 {
@@ -329,12 +329,12 @@ func oldValueDoesNotFit(t *mirrorTrial) {
 		t.sync(1, "nothing has been changed", "--dead-letter")
 		t.declare("miles: text")
 		t.sync(0, "")
-		t.expect("miles", 1, "310", 2, "far")
+		t.expect("miles", 2, "far", 3, "310")
 		return
 	}
 	t.sync(0, "", "--dead-letter")
-	t.expect("miles", 1, "310")
-	t.expect("id", 1, "1", 2, "2")
+	t.expect("miles", 3, "310")
+	t.expect("id", 2, "2", 3, "3")
 	sameLines(t.T, t.system.deadLetters(t, t.sink, t.invoices), t.invoice(2))
 }
 
