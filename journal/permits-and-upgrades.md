@@ -14,7 +14,9 @@ Only the ranges of the stores that are asked for count, so a dead store blocks o
 |---|---|---|
 | A lease, or no expiry | No expiry. Only the wait of repair is timed | A slow holder would stop its node after the lease had passed to another. A forgotten permit is shown, and each refusal names the command that releases it |
 | Two holders for one node | Refused | The first one's restart would end the permit before the second had used it |
-| Who ends a permit | Control, once a later process has caught up | A script that reboots its own machine cannot release anything. The price is that a crash between the grant and the planned stop uses the permit up |
+| Who ends a permit | Control, once the node has caught up after a planned stop | A script that reboots its own machine cannot release anything |
+| A crash after the grant | The permit stays. A node keeps a random number in its directory, and deletes it at SIGTERM | At first any restart ended a permit. After a crash, a second asker was then told yes while the first had yet to stop its node. The price is that a holder who kills or resets a node must release the permit |
+| A nearly full store | Its peers get no permit, unless the range refuses new values already | At first they did, and commits failed for as long as the peer was down |
 | Moves under way | A learner with a permit counts as a voter, and no move adds a store that has one | Otherwise placement could put two permitted stores into one range after both grants |
 
 ## Upgrades

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -80,8 +81,12 @@ func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *n
 			os.Exit(exitFailure)
 		}
 	}()
-	err = role(cmd.Context(), n)
-	if cmd.Context().Err() != nil && errors.Is(err, cmd.Context().Err()) {
+	endRun := sync.OnceFunc(n.EndRun)
+	defer context.AfterFunc(cmd.Context(), endRun)() // At the signal, since a slow stop may end in a kill.
+	if err = role(cmd.Context(), n); cmd.Context().Err() == nil {
+		return err
+	}
+	if endRun(); errors.Is(err, cmd.Context().Err()) {
 		return nil
 	}
 	return err

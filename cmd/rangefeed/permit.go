@@ -33,8 +33,9 @@ func newPermitTake() *cobra.Command {
 		Long: `Take succeeds only if every range, control and the feed can go on without these nodes, and
 without all the others that have permits. Name a node by its advertised address, or a store by its id.
 
-A permit is good for one restart. It ends when its node has restarted and caught up, or when
-its store has been replaced. It does not expire, so release one that you will not use.`,
+A permit is good for one restart. It ends when its node has been stopped with SIGTERM and has caught
+up again, or when its store has been replaced. It does not expire, and it outlasts a crash. So
+release one that you will not use, or whose node you have killed or reset.`,
 		Example: `  rangefeed permit take 7                       # store 7
   rangefeed permit take --rack r3 --wait 30m    # waits until the last rack has caught up`,
 		Args: cobra.ArbitraryArgs,
@@ -117,14 +118,14 @@ func newPermitList() *cobra.Command {
 func permitFlags(cmd *cobra.Command, holderUsage string) *client.PermitRequest {
 	req := &client.PermitRequest{}
 	cmd.Flags().StringVar(&req.Rack, "rack", "", "all the stores of the rack with this `NAME`, in place of a list of nodes")
+	annotate(cmd.Flags().Lookup("rack"), ignoresTwin) // A store's machine has it set for the store.
 	cmd.Flags().StringVar(&req.Holder, "holder", "", holderUsage)
 	return req
 }
 
-// selectNodes refuses nodes beside a rack, since a store's machine may well have RANGEFEED_RACK set.
 func selectNodes(req *client.PermitRequest, nodes []string) error {
 	if req.Nodes = nodes; (len(nodes) == 0) == (req.Rack == "") {
-		return usageErrorf("name some nodes, each by its address or a store's id, or give --rack (RANGEFEED_RACK), but not both")
+		return usageErrorf("name some nodes, each by its address or a store's id, or give --rack, but not both")
 	}
 	return nil
 }

@@ -3,6 +3,9 @@ package main
 import (
 	"bytes"
 	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -161,6 +164,22 @@ func TestTheWarningOfAnIgnoredTwinIsLoggedLikeAnyOther(t *testing.T) {
 	t.Setenv("RANGEFEED_CONTROL", "10.0.0.1:7400")
 	if _, _, stderr := runLine(t, "bench --scenario none --log-json"); !strings.Contains(stderr, `"msg":"RANGEFEED_CONTROL is ignored here`) {
 		t.Errorf("there is no warning in JSON in:\n%s", stderr)
+	}
+}
+
+func TestPermitsIgnoreTheRackOfAStoresMachine(t *testing.T) {
+	t.Setenv("RANGEFEED_RACK", "r1")
+	control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), `"rack"`) {
+			t.Errorf("%s got %s", r.URL, body)
+		}
+		_, _ = io.WriteString(w, "{}")
+	}))
+	defer control.Close()
+	for line, want := range map[string]int{"take 7": 0, "release 7": 0, "take": 2, "release": 2} {
+		if code, _, stderr := runLine(t, "permit "+line+" --control "+control.Listener.Addr().String()); code != want {
+			t.Errorf("permit %s exits with %d: %s", line, code, stderr)
+		}
 	}
 }
 

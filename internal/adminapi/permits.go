@@ -5,7 +5,7 @@ import "time"
 // DefaultPermitTime is how long repair waits for a store that has a permit, unless its holder has asked for another time.
 const DefaultPermitTime = 10 * time.Minute
 
-// A Permit lets its holder stop one node. It lasts until the node has restarted and caught up, or has been replaced.
+// A Permit lets its holder stop one node. It lasts until the node has caught up after a planned stop, or has been replaced.
 type Permit struct {
 	// Role is "control", "store" or "capture".
 	Role    string    `json:"role"`

@@ -20,12 +20,12 @@ const maxCaptureLag = 2 * time.Second
 
 // listNodes returns the stores and capture nodes as they have last described themselves, and the control nodes that this one has heard.
 func (s *server) listNodes() (nodes []permits.Node) {
-	for address, process := range s.quorum.Processes() {
-		nodes = append(nodes, permits.Node{Role: permits.Control, Address: address, Process: process})
+	for address, run := range s.quorum.Runs() {
+		nodes = append(nodes, permits.Node{Role: permits.Control, Address: address, Run: run})
 	}
 	resolved := s.live.Oldest().Resolved
 	for _, c := range s.live.Captures() {
-		n := permits.Node{Role: permits.Capture, Address: c.Info.Address, Shard: shardOf(c), Process: c.Process}
+		n := permits.Node{Role: permits.Capture, Address: c.Info.Address, Shard: shardOf(c), Run: c.Run}
 		if !c.Up {
 			n.Unfit = "is down"
 		} else if c.Unmoved || resolved.Sub(timestamp.TS(c.Checkpoint)) > maxCaptureLag {
@@ -33,13 +33,18 @@ func (s *server) listNodes() (nodes []permits.Node) {
 		}
 		nodes = append(nodes, n)
 	}
-	stores := s.live.Stores(s.roster.Local())
+	stores, runs := s.live.Stores(s.roster.Local()), map[uint64]uint64{}
+	for _, store := range stores {
+		if !store.Gone() {
+			runs[store.Id] = s.live.Stats(store.Id).GetRun()
+		}
+	}
 	s.live.Directory(func(d *directory.Directory) {
 		for _, store := range stores {
 			if store.Gone() || s.cfg.Placement.Lost(store, 0, time.Now()) && d.Holes() == 0 && d.Store(store.Id).Replicas() == 0 {
 				continue
 			}
-			n := permits.Node{Role: permits.Store, Address: store.Address, Store: store.Id, Rack: store.Rack, Process: store.Incarnation}
+			n := permits.Node{Role: permits.Store, Address: store.Address, Store: store.Id, Rack: store.Rack, Run: runs[store.Id], Full: store.Full}
 			if !store.Up {
 				n.Unfit = "is down: start it, or wait until its replicas have been replaced"
 			} else if store.Stopping {
@@ -57,8 +62,8 @@ func (s *server) survey(ctx context.Context) (*permits.Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The processes are read first, so that no answer of an earlier process is taken for a later one's.
-	processes := s.quorum.Processes()
+	// The runs are read first, so that no answer of an earlier run is taken for a later one's.
+	runs := s.quorum.Runs()
 	nodes := slices.DeleteFunc(s.listNodes(), func(n permits.Node) bool { return n.Role == permits.Control })
 	answers := s.callRoll(ctx, &s.roll)
 	complaints := map[uint64]string{}
@@ -75,10 +80,11 @@ func (s *server) survey(ctx context.Context) (*permits.Survey, error) {
 	for i, n := range nodes {
 		if n.Role == permits.Store {
 			nodes[i].Unfit = cmp.Or(n.Unfit, judgeAnswer(answers[n.Store]), complaints[n.Store])
+			nodes[i].Run = cmp.Or(answers[n.Store].GetRun(), n.Run)
 		}
 	}
 	for _, p := range s.quorum.CallRoll(ctx) {
-		n := permits.Node{Role: permits.Control, Address: p.Address, Process: processes[p.Address]}
+		n := permits.Node{Role: permits.Control, Address: p.Address, Run: runs[p.Address]}
 		if !p.Up {
 			n.Unfit = "is down or out of touch: see `rangefeed status`"
 		}

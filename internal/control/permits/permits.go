@@ -3,8 +3,8 @@
 // A permit is granted only if every range, control and the feed could go on without the node, and without
 // all other nodes that have permits. Grants are changes of one record, so of two askers one sees the other's.
 //
-// A permit never expires, since its holder may be about to use it. It ends when its node has
-// restarted and caught up, when its store has been replaced, or when somebody releases it.
+// A permit never expires, since its holder may be about to use it. For the same reason a crash does not end it. It ends when
+// its node has been told to stop, has restarted and has caught up, when its store has been replaced, or when somebody releases it.
 //
 // The package does no I/O. Each function may be run again on its own result, and changes nothing if it returns an error.
 package permits
@@ -39,8 +39,10 @@ type Node struct {
 	// Store and Rack are a store's, and Shard a capture node's.
 	Store       uint64
 	Rack, Shard string
-	// Process changes with each start of the node. It is 0 if control has not heard from the node.
-	Process uint64
+	// Run changes with each planned stop of the node, and not with a crash. It is 0 if control has not heard from the node.
+	Run uint64
+	// A store that is Full does not count towards the quorum that a range needs to take new values.
+	Full bool
 	// Unfit says why the others could not rely on the node, as in "is down". It is empty if they could.
 	Unfit string
 }
@@ -88,7 +90,7 @@ func Grant(r *pb.PermitsRecord, s *Survey, nodes []Node, terms *pb.Permit) error
 	End(r, s)
 	for _, n := range nodes {
 		r.Permits = append(slices.DeleteFunc(r.Permits, n.Has), &pb.Permit{
-			Role: n.Role, Address: n.Address, Store: n.Store, Process: n.Process, Holder: terms.Holder, Granted: terms.Granted, RepairAt: terms.RepairAt,
+			Role: n.Role, Address: n.Address, Store: n.Store, Run: n.Run, Holder: terms.Holder, Granted: terms.Granted, RepairAt: terms.RepairAt,
 		})
 	}
 	r.Grants++
@@ -111,7 +113,7 @@ func (s *Survey) ended(p *pb.Permit) bool {
 	if i < 0 {
 		return p.Role == Store
 	}
-	return s.Nodes[i].Process != p.Process && s.Nodes[i].Unfit == ""
+	return s.Nodes[i].Run != 0 && s.Nodes[i].Run != p.Run && s.Nodes[i].Unfit == ""
 }
 
 // A request asks to stop some nodes, while other permits are held.
@@ -142,7 +144,7 @@ func (q *request) check(holder string) error {
 }
 
 func describeHeld(p *pb.Permit) string {
-	return fmt.Sprintf("has a permit, held by %q: wait until it has restarted and caught up, or if it will not be stopped, run `rangefeed permit release %s`", p.Holder, p.Address)
+	return fmt.Sprintf("has a permit, held by %q: wait until it has been stopped with SIGTERM and has caught up again, or if no such stop is to come, run `rangefeed permit release %s`", p.Holder, p.Address)
 }
 
 // missing says why the cluster may have to do without a node, or returns "".
@@ -197,9 +199,9 @@ func (q *request) checkCapture(asked Node) error {
 }
 
 func (q *request) checkRanges() error {
-	asked, missing := map[uint64]bool{}, map[uint64]string{}
+	asked, full, missing := map[uint64]bool{}, map[uint64]bool{}, map[uint64]string{}
 	for _, n := range q.Nodes {
-		asked[n.Store], missing[n.Store] = slices.Contains(q.nodes, n), ""
+		asked[n.Store], full[n.Store], missing[n.Store] = slices.Contains(q.nodes, n), n.Full, ""
 		if why := q.missing(n); why != "" {
 			missing[n.Store] = fmt.Sprintf("%s %s", n, why)
 		}
@@ -218,6 +220,12 @@ func (q *request) checkRanges() error {
 			if j != i && why != "" && counts {
 				return fmt.Errorf("range %d would stop without store %d, because %s", r.Id, pb.StoreOf(replicas[i]), why)
 			}
+		}
+		// With two full voters, the range takes no new values as it is.
+		fullVoters := slices.DeleteFunc(slices.Clone(r.Voters), func(id uint64) bool { return !full[pb.StoreOf(id)] })
+		if i >= 0 && len(fullVoters) == 1 && fullVoters[0] != replicas[i] {
+			return fmt.Errorf("range %d would refuse new values without store %d, because store %d is nearly full: free some space there, or add a store",
+				r.Id, pb.StoreOf(replicas[i]), pb.StoreOf(fullVoters[0]))
 		}
 	}
 	return nil

@@ -70,7 +70,7 @@ func TestASecondPermitWaitsUntilTheFirstNodeHasRestartedAndCaughtUp(t *testing.T
 		w.ask("ann", first, "")
 		w.ask("bob", first, `held by "ann"`)
 		w.ask("ann", second, "permit release "+first)
-		w.nodes[first].Process, w.nodes[first].Unfit = 7, "is behind"
+		w.nodes[first].Run, w.nodes[first].Unfit = 7, "is behind"
 		w.ask("bob", second, `held by "ann"`)
 		w.nodes[first].Unfit = ""
 		w.ask("bob", second, "")
@@ -78,6 +78,15 @@ func TestASecondPermitWaitsUntilTheFirstNodeHasRestartedAndCaughtUp(t *testing.T
 			t.Errorf("the record has %v", w.record)
 		}
 	}
+}
+
+// A control node that has just started may find a peer up, and not know its run yet.
+func TestAnUnknownRunEndsNoPermit(t *testing.T) {
+	w := newWorld(t)
+	w.nodes["c1"].Run = 7
+	w.ask("ann", "c1", "")
+	w.nodes["c1"].Run = 0
+	w.ask("bob", "c2", `held by "ann"`)
 }
 
 func TestNodesThatShareNothingMayStopTogether(t *testing.T) {
@@ -94,6 +103,14 @@ func TestADeadStoreBlocksOnlyItsPeers(t *testing.T) {
 	w.ask("ann", "s1", "")
 	delete(w.nodes, "s1")
 	w.ask("ann", "s2", "store 1 is gone")
+}
+
+func TestARangeDoesNotRelyOnAFullStoreForItsWrites(t *testing.T) {
+	w := newWorld(t)
+	w.nodes["s1"].Full, w.nodes["s4"].Full, w.nodes["s5"].Full = true, true, true
+	w.ask("ann", "s2", "range 1 would refuse new values without store 2, because store 1 is nearly full")
+	w.ask("ann", "s1", "")
+	w.ask("ann", "s4", "") // Its range refuses them already, and it may be stopped to get a larger disk.
 }
 
 func TestALearnerWithAPermitCountsAsAVoter(t *testing.T) {

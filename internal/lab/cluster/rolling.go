@@ -16,6 +16,13 @@ func (n *Node) AwaitPermit(ctx context.Context, admin *client.Admin) error {
 	return nil
 }
 
+// ReleasePermit ends the node's permit as soon as control answers.
+func (n *Node) ReleasePermit(ctx context.Context, admin *client.Admin) error {
+	return poll(ctx, func() error { return nil }, func() error {
+		return admin.ReleasePermits(ctx, client.PermitRequest{Nodes: []string{n.Addr()}})
+	})
+}
+
 // FinalizeUpgrade raises the cluster version as soon as control allows that, and returns the new one.
 func (c *Cluster) FinalizeUpgrade(ctx context.Context, admin *client.Admin) (newest uint32, err error) {
 	err = poll(ctx, func() error { return nil }, func() error {

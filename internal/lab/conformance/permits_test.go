@@ -127,6 +127,24 @@ func TestOnlyOneOfManyAskersGetsAPermitThoughTheOracleChanges(t *testing.T) {
 	}
 }
 
+// Its holder has yet to stop the node, and may do so at any moment.
+func TestACrashDoesNotUseUpAPermit(t *testing.T) {
+	s := startSite(t, cluster.Config{Controls: 3, Captures: 2})
+	admin := s.admin(s.ControlAddrs()...)
+	for _, nodes := range [][]*cluster.Node{s.Stores, s.Captures, s.Controls} {
+		first, second := nodes[1], nodes[0]
+		s.must(first.AwaitPermit(s.context(), admin))
+		first.Kill()
+		s.must(first.Start())
+		s.awaitProbe(first, "/readyz", 200)
+		s.awaitLeave(admin)
+		s.eventually("control has had its reports", s.after(s.now(), time.Second))
+		s.call(s.control, `POST /v1/permits {"nodes":[%q]}`, second.Addr()).names(409, "permit release "+first.Addr())
+		s.must(first.Restart())
+		s.must(second.AwaitPermit(s.context(), admin))
+	}
+}
+
 func TestRepairWaitsForAStoreWithAPermit(t *testing.T) {
 	s := startSite(t, cluster.Config{Stores: 4, Racks: 4, Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--repair-after=1s"}}})
 	admin := s.admin(s.control)

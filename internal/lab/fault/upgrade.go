@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/node"
 )
 
 // The kinds under which Upgrade reports its steps.
@@ -55,9 +56,14 @@ func (t *turn) swapBinary(admin *client.Admin, v *victim, binary string) error {
 	if binary != "" {
 		t.did("%s goes back", v.Name)
 	}
-	return t.own([]*victim{v}, func() error {
+	var unplanned bool // Another fault may have ended the node, or started it too lately to take the signal.
+	err := t.own([]*victim{v}, func() error {
 		v.Stop()
-		v.Binary = binary
+		v.Binary, unplanned = binary, node.UnendedRun(v.Dir) != 0
 		return nil
 	})
+	if err != nil || !unplanned {
+		return err
+	}
+	return v.ReleasePermit(t.ctx, admin)
 }
