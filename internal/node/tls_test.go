@@ -64,6 +64,19 @@ func TestStrangersAreRefused(t *testing.T) {
 		t.Error("another authority's certificate passed the handshake")
 	}
 
+	for _, protocols := range [][]string{{"h2"}, {"h2", "other"}, nil} {
+		c, err := tls.Dial("tcp", n.Addr, &tls.Config{RootCAs: admin.ClientConfig().RootCAs, NextProtos: protocols})
+		if err != nil {
+			continue
+		}
+		_, _ = io.WriteString(c, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n") // The node may have hung up.
+		const refusal = "HTTP/1.1 403"
+		answer, _ := io.ReadAll(io.LimitReader(c, int64(len(refusal))))
+		if c.Close(); len(answer) > 0 && string(answer) != refusal {
+			t.Errorf("with %q and no certificate, gRPC's greeting got %q", protocols, answer)
+		}
+	}
+
 	bare := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: admin.ClientConfig().RootCAs}}}
 	if resp, err := bare.Get("https://" + n.Addr + "/healthz"); err == nil {
 		if resp.Body.Close(); resp.StatusCode != http.StatusForbidden {

@@ -75,9 +75,10 @@ func TestARestartWhileAnotherStoreIsDownWaitsAndSaysForWhom(t *testing.T) {
 			restarted, away := s.Stores[1], s.Stores[2]
 			waiter, id := s.storeID(restarted), s.storeID(away)
 			s.rangefeed(1, "store", "lost", fmt.Sprint(id)) // It is running.
-			before := s.commit("invoice/1", "a")
-			restarted.Kill() // First, so that it cannot have parted from the other.
 			away.Kill()
+			before := s.commit("invoice/1", "a")
+			restarted.Stop()
+			s.must(s.Controls[0].Restart()) // A cold start voids the store's partings.
 			s.must(restarted.Start())
 			s.must(restarted.WaitHealthy(s.context()))
 			stopped := s.now()
