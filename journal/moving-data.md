@@ -53,6 +53,10 @@ We did not make shares proportional to disks from the start, because a store wit
 
 A store's reported use lags its moves until it has compacted, so acting on it sheds too much. The planner predicts the use from the ranges' sizes instead, with a density that it lets rise only slowly.
 Our first version took the density of an empty store to be zero. A range of 600 MB then went to a disk of 700 MB and back 83 times in one test.
+Our second let it rise slowly whatever the cause. But a new replica reaches the directory before its store reports the bytes, so the density fell to almost nothing, and took minutes to recover.
+A real disk of 200 MB filled in both of two runs, without one move. Now a rise is slow only as far as ranges that have lately left can explain it, and bytes that are yet to come count at least in full.
+
+A full store gives up even its empty ranges, since each would refuse new values whenever another of its stores was down.
 
 ## Ingestion
 

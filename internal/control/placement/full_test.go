@@ -34,7 +34,7 @@ func TestAStoreThatIsAddedRelievesTheOnlyFullOne(t *testing.T) {
 	w := newWorld(t, 30, 1, 1, 1)
 	w.fill(1)
 	w.add(1, "0")
-	if w.settle(); w.moves != 15 || w.dir.Store(1).Replicas() != 15 || w.dir.Store(1).Leaders > 0 {
+	if w.settle(); w.moves != 30 || w.dir.Store(1).Replicas() > 0 || w.dir.Store(1).Leaders > 0 {
 		t.Errorf("after %d moves it has %d replicas and %d leaders", w.moves, w.dir.Store(1).Replicas(), w.dir.Store(1).Leaders)
 	}
 }

@@ -26,13 +26,15 @@ type disk struct {
 	overhead float64
 	// density is what it takes for each byte of its ranges.
 	density float64
+	// observed is the bytes of its ranges, and held adds a fading share of those that have left.
+	observed, held float64
 }
 
 // maxDensity is more than a byte of a range ever takes on disk, so the rest is overhead.
 const maxDensity = 2
 
-// observe takes the store's latest report, and the bytes of the ranges that it has now. A rise of
-// density is believed only slowly, or a store would go on shedding until it had compacted.
+// observe takes the store's latest report, and the bytes of the ranges that it has now. As far as ranges that have
+// left can explain a rise of density, it is believed only slowly, or a store would go on shedding until it had compacted.
 func (d *disk) observe(s Store, bytes int, elapsed time.Duration) {
 	if d.capacity = float64(s.UsedBytes + s.RoomBytes); s.RoomBytes == 0 && !s.ShortOfRoom {
 		d.capacity = 0
@@ -42,8 +44,11 @@ func (d *disk) observe(s Store, bytes int, elapsed time.Duration) {
 		density = min(float64(s.UsedBytes)/float64(bytes), maxDensity)
 	}
 	d.overhead = float64(s.UsedBytes) - density*float64(bytes)
+	fade := min(elapsed.Seconds()/reclaimTime.Seconds(), 1)
+	d.observed = float64(bytes)
+	d.held = d.observed + max(d.held-d.observed, 0)*(1-fade)
 	if d.density > 0 && density > d.density {
-		density = d.density + (density-d.density)*min(elapsed.Seconds()/reclaimTime.Seconds(), 1)
+		density = max(d.density+(density-d.density)*fade, min(float64(s.UsedBytes)/d.held, density))
 	}
 	d.density = density
 }
@@ -53,10 +58,12 @@ func (s *store) fill(more int) float64 {
 	if s.capacity == 0 {
 		return 0
 	}
-	return (s.overhead + s.density*float64(s.bytes+more)) / s.capacity
+	// The density seems low while snapshots are on their way, so further bytes count at least in full.
+	bytes := float64(s.bytes + more)
+	return (s.overhead + s.density*bytes + max(1-s.density, 0)*max(bytes-s.observed, 0)) / s.capacity
 }
 
-func (s *store) pressed() bool { return s.fill(0) > pressedFill }
+func (s *store) pressed() bool { return s.Full || s.fill(0) > pressedFill }
 
 // holds reports whether the store's disk could take a replica of r.
 func (s *store) holds(r *directory.Range) bool { return s.fill(int(r.Bytes)) <= 1 }
@@ -66,7 +73,8 @@ func spares(from, to *store, r *directory.Range) bool {
 	return to.fill(int(r.Bytes)) <= max(easyFill, from.fill(-int(r.Bytes)))
 }
 
-// relieves reports whether a move of r is worth making for the giver's space alone.
+// relieves reports whether a move of r is worth making for the giver's space alone. A full store
+// gives up even an empty range, since it is no part of the quorum that the range needs for new values.
 func relieves(from, to *store, r *directory.Range) bool {
-	return from.pressed() && r.Bytes > 0 && from.fill(0)-to.fill(0) >= fillMargin
+	return from.Full || from.pressed() && r.Bytes > 0 && from.fill(0)-to.fill(0) >= fillMargin
 }

@@ -50,6 +50,16 @@ func TestAFullStoreWithNoMoreReplicasThanOthersIsRelieved(t *testing.T) {
 	}
 }
 
+// Something else has filled its disk, so its own bytes give no sign.
+func TestAFullStoreIsRelievedThoughItsRangesAreEmpty(t *testing.T) {
+	w := newWorld(t, 30, 2, 2, 2)
+	w.settle()
+	w.fill(1)
+	if w.settle(); w.dir.Store(1).Replicas() > 0 {
+		t.Errorf("after %d moves it keeps %d replicas, although its rack has room", w.moves, w.dir.Store(1).Replicas())
+	}
+}
+
 func TestASmallDiskDoesNotFillWhileOthersHaveRoom(t *testing.T) {
 	t.Parallel()
 	for _, perRack := range []int{2, 10} { // The larger cluster may not use every copyset.
@@ -65,6 +75,31 @@ func TestASmallDiskDoesNotFillWhileOthersHaveRoom(t *testing.T) {
 		if d.run(600); w.moves > 0 {
 			t.Errorf("there were %d more moves once nothing grew", w.moves)
 		}
+	}
+}
+
+// Its first replicas reach the directory before it reports their bytes, so for a moment they seem to take no space.
+func TestASmallDiskDoesNotFillThoughItsReportWasLate(t *testing.T) {
+	w := newWorld(t, 30, 2, 2, 2)
+	w.settle()
+	d := w.withDisks(1e9, 1e12, 1e12, 1e12, 1e12, 1e12)
+	d.run(10)
+	w.stores[0].UsedBytes = 1e6
+	for size := uint64(10e6); size <= 100e6; size += 1e6 {
+		w.setSizes(func(int) uint64 { return size })
+		w.tick()
+		d.run(4)
+	}
+	if d.everShort {
+		t.Errorf("it ran short of room, and is now %.0f%% full", 100*d.fill(1))
+	}
+}
+
+func TestASnapshotOnItsWayDoesNotMakeTheNextOneLookSmall(t *testing.T) {
+	s := &store{bytes: 400e6}
+	s.observe(Store{UsedBytes: 1e6, RoomBytes: 999e6}, s.bytes, time.Second)
+	if fill := s.fill(700e6); fill <= easyFill {
+		t.Errorf("700 MB more would fill %.0f%% of 1 GB", 100*fill)
 	}
 }
 
