@@ -169,7 +169,7 @@ func TestAClusterThatIsTenTimesSlowerDoesNoMoreWorkForEachCommit(t *testing.T) {
 			quick, long := usual.latencies[len(usual.latencies)/2], slow.latencies[len(slow.latencies)/2]
 			t.Logf("the median commit takes %s, and then %s", quick.Round(ms), long.Round(ms))
 			// The usual run must be too quick for pushes, or there would be nothing to compare with.
-			if usual.steady["pushes"] > 0.01 || long < max(200*ms, 9*quick) {
+			if usual.steady["pushes"] > 0.01 || quick > 31*ms || long < max(200*ms, 9*quick) {
 				t.Error("those are not the speeds to be tested")
 			}
 			for _, allowed := range allowances {
