@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +29,7 @@ type oneCall struct {
 	db        *DB
 	read      uint64
 	mutations []*kvrpcpb.Mutation // By key.
+	blind     map[string]bool     // The keys that need no check for conflicts.
 }
 
 // An attempt is a oneCall under one start timestamp.
@@ -90,8 +92,14 @@ func withEnd(ctx context.Context, err error) error {
 func (c oneCall) divide(ctx context.Context) (parts [][]*kvrpcpb.Mutation, anchors [][]byte, err error) {
 	var place *tikv.KeyLocation
 	backoff := newBackoff(ctx)
+	// A part also ends at the last blind key. So a key for [Txn.Once] that sorts last never makes the others conflict.
+	blindLeft, afterBlind := len(c.blind), false
 	parts, anchors = sequence.Divide(c.mutations, func(key []byte) bool {
-		if err != nil || place != nil && place.Contains(key) {
+		cut := afterBlind && blindLeft == 0
+		if afterBlind = c.blind[string(key)]; afterBlind {
+			blindLeft--
+		}
+		if err != nil || place != nil && place.Contains(key) && !cut {
 			return false
 		}
 		place, err = c.db.stock.GetRegionCache().LocateKey(backoff, key)
@@ -126,6 +134,14 @@ func (a attempt) sendAll(ctx context.Context, parts [][]*kvrpcpb.Mutation) verdi
 	return all
 }
 
+// readFor returns the timestamp since which a part's keys must not have been written.
+func (c oneCall) readFor(part []*kvrpcpb.Mutation) uint64 {
+	if len(part) == 0 || slices.ContainsFunc(part, func(m *kvrpcpb.Mutation) bool { return !c.blind[string(m.Key)] }) {
+		return c.read
+	}
+	return sequence.Blind
+}
+
 // send takes one part to its range. With no mutations it sends a cancel.
 func (a attempt) send(ctx context.Context, anchor []byte, part []*kvrpcpb.Mutation) verdict {
 	courier := a.db.newCourier(ctx)
@@ -135,7 +151,7 @@ func (a attempt) send(ctx context.Context, anchor []byte, part []*kvrpcpb.Mutati
 			if part != nil && !inRange(part[len(part)-1].Key) { // The range has split.
 				part = nil
 			}
-			return tikvrpc.NewRequest(tikvrpc.CmdPrewrite, sequence.Request(a.start, a.read, a.anchors, anchor, part))
+			return tikvrpc.NewRequest(tikvrpc.CmdPrewrite, sequence.Request(a.start, a.readFor(part), a.anchors, anchor, part))
 		})
 		if err != nil {
 			return verdict{err: err, unknown: courier.lost && !a.start.Shed()}

@@ -29,6 +29,7 @@ type Txn struct {
 	// stock is nil for a transaction of DB.Write, unless that commits in two phases.
 	stock     *transaction.KVTxn
 	mutations map[string]*kvrpcpb.Mutation
+	blind     map[string]bool // The keys that only Overwrite has written.
 	ended     bool
 }
 
@@ -135,10 +136,25 @@ func (t *Txn) Set(key, value []byte) error { return t.write(Write{Key: key, Valu
 // Delete removes a key.
 func (t *Txn) Delete(key []byte) error { return t.write(Write{Key: key, Delete: true}) }
 
+// Overwrite makes a write that does not depend on its key's value. In a sequenced commit it conflicts with no other
+// transaction, as in [DB.Write]. It still may if this one has used Set, Delete or Lock on a key of the same range.
+func (t *Txn) Overwrite(w Write) error {
+	blind := t.mutations[string(w.Key)] == nil || t.blind[string(w.Key)]
+	if err := t.write(w); err != nil || !blind {
+		return err
+	}
+	if t.blind == nil {
+		t.blind = map[string]bool{}
+	}
+	t.blind[string(w.Key)] = true
+	return nil
+}
+
 // Lock makes the transaction conflict with others as if it wrote key, but changes nothing there. Lock a key that
 // you have read and do not write, if the commit must fail should that key have changed.
 func (t *Txn) Lock(key []byte) error {
-	if t.mutations[string(key)] != nil {
+	if t.mutations[string(key)] != nil && !t.ended {
+		delete(t.blind, string(key))
 		return nil
 	}
 	return t.add(kvrpcpb.Op_Lock, key, nil)
@@ -162,6 +178,7 @@ func (t *Txn) add(op kvrpcpb.Op, key, value []byte) error {
 	case t.mutations == nil:
 		t.mutations = map[string]*kvrpcpb.Mutation{}
 	}
+	delete(t.blind, string(key))
 	t.mutations[string(key)] = &kvrpcpb.Mutation{Op: op, Key: bytes.Clone(key), Value: append([]byte{}, value...)}
 	return nil
 }
@@ -179,7 +196,7 @@ func (t *Txn) Commit(ctx context.Context) (Timestamp, error) {
 		return 0, nil
 	}
 	if t.db.advice.Sequenced() {
-		call := oneCall{db: t.db, read: sequence.Blind}
+		call := oneCall{db: t.db, read: sequence.Blind, blind: t.blind}
 		call.mutations = slices.SortedFunc(maps.Values(t.mutations), func(a, b *kvrpcpb.Mutation) int { return bytes.Compare(a.Key, b.Key) })
 		var start Timestamp
 		if t.stock != nil {

@@ -170,11 +170,7 @@ func (t txn) stage(tx *kv.Txn) (err error) {
 		err = tx.Lock(t.outcomeMarker(writtenSuffix))
 	}
 	for _, w := range t.writes {
-		if w.Delete {
-			err = errors.Join(err, tx.Delete(w.Key))
-		} else {
-			err = errors.Join(err, tx.Set(w.Key, w.Value))
-		}
+		err = errors.Join(err, tx.Overwrite(w))
 	}
 	for _, c := range t.conditions {
 		err = errors.Join(err, tx.Lock(c.key))
