@@ -110,11 +110,26 @@ func numbersInQuotes(t *testing.T, o openSearchSystem) {
 	})
 }
 
+func addresses(t *testing.T, o openSearchSystem) {
+	h := takeOver(t, o.destination(t, "addresses"), "only")
+	for i, value := range []string{
+		`{"postcode":"93701","postal":"93701","houseNumber":"9","house_no":"9","apt":"4","phone":"5550100"}`,
+		`{"postcode":93702,"postal":93702,"houseNumber":10,"house_no":10,"apt":5,"phone":5550101}`,
+		`{"postcode":"K1A 0B1","postal":"K1A 0B1","houseNumber":"12a","house_no":"12a","apt":"4F","phone":"ask Ann"}`,
+	} {
+		must(t, h.apply(10, put(10, fmt.Sprint(i), value)))
+	}
+	o.expectCounts(t, "addresses", map[string]int{
+		"value.postcode:937*": 2, "value.postal:K1A": 1, "value.houseNumber:10": 1, "value.house_no:12a": 1, "value.apt:4": 1, "value.apt:4F": 1, "value.phone:555*": 2,
+	})
+}
+
 // No type compares both words and numbers rightly, so the user must choose.
 func mixedKinds(t *testing.T, o openSearchSystem) {
 	l := startLab(t)
 	for name, c := range map[string]struct{ first, second, refusal, search string }{
 		"weights": {`{"kg":"n/a"}`, `{"kg":10}`, "value.kg is a text, which cannot hold the 10", "value.kg:10"},
+		"hauls":   {`{"miles":"310"}`, `{"miles":"far"}`, "search them as value.miles.text", "value.miles.text:far"},
 		"dues":    {`{"due":"2027/01/04"}`, `{"due":"on delivery"}`, "search them as value.due.text", "value.due.text:delivery"},
 	} {
 		must(t, l.commit(t.Context(), map[string]string{name + "/1": c.first}))

@@ -264,6 +264,7 @@ func TestOpenSearch(t *testing.T) {
 		"FirstLargeIntegerOfAFieldIsNeverRounded":           firstLargeIntegers,
 		"LargeIDFollowsASmallOne":                           largeIDAfterASmallOne,
 		"NumbersInQuotesAreComparedAsNumbers":               numbersInQuotes,
+		"PartsOfAnAddressTakeWordsAndNumbers":               addresses,
 		"MixedKindsAreRefusedUntilTheAdviceIsFollowed":      mixedKinds,
 		"IndexWithGuessedNumbersIsNeverSilentlyWrong":       guessedNumbers,
 		"BulksShrinkToALimitOnRequests":                     limitOnRequests,

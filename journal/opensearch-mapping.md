@@ -47,5 +47,7 @@ So the rule is that a field takes only what it compares rightly, and the sink ch
 Names decide where the first content cannot: a title may be `1776`, a postal code may be `"93701"` and then `"K1A 0B1"`, and an id may begin at `0`. Each refusal that is left gives a `PUT` that ends it.
 
 The cost is that the sink parses each value twice more, and that two mixes which ee6a5eae took and searched wrongly now stop the sink: a bare number after words, and words after a number in quotes.
+Addresses have both mixes and are no quantities, so under names such as `postcode` and `house_no` a field that begins with a string takes anything.
+Strings of digits are still taken after words, and a range compares their spellings. To refuse them would stop a sink at any text that happens to be a number.
 
 **Tests.** The stories in `integration/opensearch_mapping_test.go`.

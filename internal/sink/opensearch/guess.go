@@ -7,21 +7,25 @@ import (
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // This file chooses the type of a new field of a value, from the field's name and from what its first content spells.
 
 // These match a field's path, both here and in OpenSearch's dynamic templates.
 const (
+	// A code is a label that is no quantity even if it is all digits. Writers put it in quotes or not, and some have letters.
+	codeNames = `zip|(zip|post|postal)[_ -]?code|postal|plz|(house|street|building)[_ -]?(number|num|no|nr)|house|apartment|apt|suite|phone|fax|mobile|phone[_ -]?number|sku|isbn`
 	// A label is text even if it looks like a date or a number, as a title or a postal code may.
 	labelPaths = `(?i:value\..*(note|comment|remark|description|summary|title|subject|message|body|content|text|name|label|tag|status|` +
-		`code|zip|phone|fax|mobile|version|sku|isbn|address|street|house|room|model|account|number)s?)`
+		`code|version|address|street|room|model|account|number|` + codeNames + `)s?)`
 	// An id has no fraction, and may need all 64 bits.
 	idPaths = `value.*([._-](?i:id|key|ref|parent|hash|seq|sequence|offset|nanos|ns)|[a-z0-9](Id|ID|Key|Ref|Hash|Seq|Nanos))s?`
 )
 
 var (
 	isLabel = regexp.MustCompile("^" + labelPaths + "$").MatchString
+	isCode  = regexp.MustCompile(`^(?i:value\..*(` + codeNames + `)s?)$`).MatchString
 	isID    = regexp.MustCompile("^" + idPaths + "$").MatchString
 	// spellsNumber leaves out exponents and leading zeros, which are more often parts of codes.
 	spellsNumber = regexp.MustCompile(`^-?(0|[1-9][0-9]{0,40})(\.[0-9]{1,40})?$`).MatchString
@@ -42,6 +46,8 @@ func (m mapping) fieldForNumber(path, number string, quoted bool) object {
 	switch {
 	case m.userMaps(path, kind), kind == "string" && m.DateFormats != nil, hasBlankName(path):
 		return nil
+	case kind == "string" && isCode(path):
+		return fieldMapping(tables.Type{Kind: tables.TextKind})
 	case kind == "string" && (isLarge || isID(path) || isLabel(path)):
 		return marked("text")
 	case err == nil && (isLarge || isID(path)):
