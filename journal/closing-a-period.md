@@ -19,7 +19,14 @@ The guard already refuses other writers. A second trigger notes each transaction
 their rows in the catalog, shows a trigger that was disabled and enabled again. Either trace makes the next close scan. So does a load, which has just written every row anyway.
 A close also scans if its changes number over a quarter of the rows. That share is an estimate.
 
-One thing is no longer found at each close: a row that changes below PostgreSQL, on the disk. Data checksums cover that.
+The first version missed three writes that the scan had found:
+
+- A row was put in past the guard, with a timestamp in the next period. The close scanned as of its own end, found nothing, and deleted the note. Closes now scan for as long as a later version has no change of its own.
+- A table inherited from the sink's. It has no triggers, and the seal changed only when it was made. Such a table now makes every close scan.
+- The guard compares rows as text, so a session with a low `extra_float_digits` could alter a `double`. The guard now sets that itself.
+
+One thing is no longer found at each close: a row that changes below PostgreSQL, on the disk. So a daily scrub adds up the state at the last close, on a connection of its own. That state never changes, so the scrub needs no
+transaction with the closes. It gives no verdict, and only makes the next close scan, so a resend or an edit that races with it can cost a scan but never stop the sink.
 
 ## Figures
 

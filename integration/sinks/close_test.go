@@ -52,7 +52,7 @@ func invoice(id int, ts client.Timestamp) client.Change {
 
 // loadLedger loads so many rows, and closes the first period.
 func loadLedger(t testing.TB, url, name string, rows int) *ledger {
-	set, err := tables.Parse([]byte(`tables: {` + name + `: {pattern: "invoice/{id}", columns: {id: bigint, amount: "decimal(12,2)"}}}`))
+	set, err := tables.Parse([]byte(`tables: {` + name + `: {pattern: "invoice/{id}", columns: {id: bigint, amount: "decimal(12,2)", rate: double from value.amount}}}`))
 	must(t, err)
 	l := &ledger{t: t, name: name}
 	l.d, err = postgres.New(postgres.Config{URL: url, Tables: set, Name: name, History: true, Period: time.Hour})
@@ -119,6 +119,8 @@ func TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite(t *testing.T) {
 		"impostor": {`CREATE ROLE @; GRANT SELECT, UPDATE ON @ TO @; SET ROLE @; SET rangefeed.writing = on; SET rangefeed.sink = on;` + alter, unbalanced},
 		"rewrite":  {`ALTER TABLE @ ALTER amount TYPE numeric(12,2) USING amount + (id = 100000500)::int`, unbalanced},
 		"asked":    {`SET rangefeed.writing = on;` + alter + forget + `DELETE FROM @_state_sums WHERE name = '@.seal'`, unbalanced},
+		"rounded":  {`SET extra_float_digits = -10; UPDATE @ SET rate = rate * 1.000001 WHERE id = 100000500`, "only its Rangefeed sink may change"},
+		"refilled": {`CREATE TABLE @_copy AS TABLE @; TRUNCATE @; SET session_replication_role = replica; INSERT INTO @ SELECT * FROM @_copy WHERE id <> 100000500;` + forget, unbalanced},
 		// With the witness's note gone, only a close that reads the row can notice.
 		"changed": {`SET rangefeed.writing = on; UPDATE @ SET amount = amount + 1 WHERE id = 100000007;` + forget, unbalanced},
 		"unread":  {`SET rangefeed.writing = on;` + alter + forget, ""},
@@ -129,12 +131,65 @@ func TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite(t *testing.T) {
 			must(t, l.close())
 			l.amend(7, 3)
 			_, err := connect(t, url).Exec(t.Context(), strings.ReplaceAll(c.statements, "@", name))
-			must(t, err)
-			if err := l.close(); !strings.Contains(fmt.Sprint(err), cmp.Or(c.want, "<nil>")) {
+			if err = cmp.Or(err, l.close()); !strings.Contains(fmt.Sprint(err), cmp.Or(c.want, "<nil>")) {
 				t.Errorf("the close gave %v, want %q", err, c.want)
 			}
 		})
 	}
+
+	// In these, the close that sees the trace finds nothing wrong yet.
+	const phantom = `(key, value, ts, committed_at) VALUES ('invoice/9', '{}', NEXT, now())`
+	for name, c := range map[string]struct{ first, then string }{
+		"future": {`SET rangefeed.writing = on; INSERT INTO @ ` + phantom, ""},
+		"child":  {`CREATE TABLE @_more () INHERITS (@)`, `INSERT INTO @_more ` + phantom},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := loadLedger(t, url, name, 1000)
+			l.amend(1)
+			fill := strings.NewReplacer("@", name, "NEXT", (l.progress.Checkpoint + 5).String()).Replace
+			_, err := connect(t, url).Exec(t.Context(), fill(c.first))
+			must(t, err, l.close())
+			l.amend(2)
+			_, err = connect(t, url).Exec(t.Context(), fill(c.then))
+			must(t, err)
+			if err := l.close(); !strings.Contains(fmt.Sprint(err), unbalanced) {
+				t.Errorf("a close over a row that the store never had gave %v", err)
+			}
+		})
+	}
+
+	// A write whose note is gone stands for damage on the disk. Periods are hours, and the first close has scanned.
+	for name, c := range map[string]struct {
+		scrubs             bool
+		damagedAt, foundAt int
+	}{"unscrubbed": {false, 2, 49}, "scrubbed": {true, 49, 73}} {
+		t.Run(name, func(t *testing.T) {
+			l := loadLedger(t, url, name, 1000)
+			for hour := 1; hour <= c.foundAt; hour++ {
+				if l.amend(1); hour == c.damagedAt {
+					_, err := connect(t, url).Exec(t.Context(), strings.ReplaceAll(`SET rangefeed.writing = on;`+alter+forget, "@", name))
+					must(t, err)
+				}
+				if err := l.close(); hour < c.foundAt && err != nil || hour == c.foundAt && !strings.Contains(fmt.Sprint(err), unbalanced) {
+					t.Fatalf("the close of hour %d gave %v", hour, err)
+				}
+				if c.scrubs {
+					must(t, l.d.Scrub(t.Context()))
+				}
+			}
+		})
+	}
+
+	t.Run("Copy", func(t *testing.T) {
+		l, conn := loadLedger(t, url, "copied", 1000), connect(t, url)
+		l.amend()
+		_, err := conn.PgConn().CopyFrom(t.Context(), strings.NewReader("invoice/9\t{}\t1\tnow\n"),
+			`SET session_replication_role = replica; COPY copied (key, value, ts, committed_at) FROM STDIN`)
+		must(t, err)
+		if err := l.close(); !strings.Contains(fmt.Sprint(err), unbalanced) {
+			t.Errorf("the close gave %v", err)
+		}
+	})
 
 	t.Run("AScanAgreesWithTheClosesBeforeIt", func(t *testing.T) {
 		l := loadLedger(t, url, "agrees", 1000)

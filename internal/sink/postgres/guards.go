@@ -25,6 +25,7 @@ const refuseChange = `DECLARE
 	allowed boolean := false;
 BEGIN
 	IF TG_OP = 'UPDATE' THEN
+		-- The rows are compared as text, so the function sets extra_float_digits, with which a session could round them.
 		EXECUTE TG_ARGV[0] INTO allowed USING OLD, NEW;
 	ELSIF TG_OP = 'DELETE' AND TG_ARGV[1] = 'billed' THEN
 		allowed := OLD.ts <= (SELECT min(from_ts) FROM {closed});
@@ -74,7 +75,7 @@ func (w *writer) planGuards(ctx context.Context, shown []*table) ([]string, erro
 		return nil, err
 	}
 	refuse, check := w.d.beside(closed, "{refuse}"), w.d.beside(closed, "{is_current}")
-	statements, err := w.planFunction(ctx, refuse.String()+"()", "trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp",
+	statements, err := w.planFunction(ctx, refuse.String()+"()", "trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET extra_float_digits = 1",
 		strings.ReplaceAll(refuseChange, "{closed}", closed.String()))
 	if err != nil {
 		return nil, err

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/client"
 )
 
 // A close need not read a row that nobody can have written since the last close added it up. The guard refuses other
@@ -66,24 +68,62 @@ func (n name) treeSQL() string {
 	return fmt.Sprintf(`ARRAY(SELECT %s::regclass::oid UNION SELECT relid::oid FROM pg_partition_tree(%[1]s))`, literal(n.String()))
 }
 
-// noteLoad has the next close scan a table that the sink loads, since a load's rows are in no period's changes.
-func (w *writer) noteLoad(ctx context.Context, t *table) error {
-	_, err := w.conn.Exec(ctx, w.d.sql(`INSERT INTO {states} VALUES ($1, txid_current(), 0, 0, 0, 0, 0) ON CONFLICT DO NOTHING`), t.Name+writtenSuffix)
+// askForScan leaves a note as the witness does. A load needs one, since its rows are in no period's changes.
+func (d *Destination) askForScan(ctx context.Context, conn *pgx.Conn, t *table) error {
+	_, err := conn.Exec(ctx, d.sql(`INSERT INTO {states} VALUES ($1, txid_current(), 0, 0, 0, 0, 0) ON CONFLICT DO NOTHING`), t.Name+writtenSuffix)
 	return err
 }
 
-// readSeal returns a table's seal, or zero if its triggers are not in force, or it has a rule, which would write in the sink's name.
-// Any change to a row of the catalog gives that another xmin.
+// readSeal returns a table's seal, or zero if a write could leave no trace: its triggers are not in force, it has a rule, which
+// would write in the sink's name, or a table without those triggers inherits from it. Any change to a row of the catalog gives that another xmin.
 func (w *writer) readSeal(ctx context.Context, t *table) (seal int64, _ error) {
 	if repairs, err := w.planGuards(ctx, []*table{t}); len(repairs) > 0 || err != nil {
 		return 0, err
 	}
-	err := w.conn.QueryRow(ctx, fmt.Sprintf(`SELECT CASE WHEN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = ANY(tree)) THEN 0 ELSE hashtextextended(concat(%s,
+	err := w.conn.QueryRow(ctx, fmt.Sprintf(`SELECT CASE WHEN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = ANY(tree))
+			OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = ANY(tree) AND inhrelid <> ALL(tree)) THEN 0 ELSE hashtextextended(concat(%s,
 			ARRAY(SELECT (g.oid, g.xmin, p.xmin)::text FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = ANY(tree) ORDER BY 1),
 			ARRAY(SELECT (attrelid, attnum, xmin)::text FROM pg_attribute WHERE attrelid = ANY(tree) ORDER BY 1),
 			ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = ANY(tree) ORDER BY 1)), 0) END
 		FROM (SELECT %s || %s) t (tree)`, t.filesSQL(), t.rows.treeSQL(), t.changes.treeSQL()), pgx.QueryExecModeExec).Scan(&seal)
 	return seal, err
+}
+
+// hasVersionsAhead reports whether a version later than until comes from no change. A scan as of until leaves such
+// a version out, and no period's changes lead to its key. So the closes must scan until they have passed it.
+func (t *table) hasVersionsAhead(ctx context.Context, tx pgx.Tx, until client.Timestamp) (found bool, err error) {
+	err = tx.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT key, ts FROM %[1]s WHERE ts > %[3]d
+		UNION ALL SELECT key, before_ts FROM %[2]s WHERE ts > %[3]d AND before_ts > %[3]d
+		EXCEPT SELECT key, ts FROM %[2]s WHERE ts > %[3]d)`, t.rows, t.changes, until), pgx.QueryExecModeExec).Scan(&found)
+	return found, err
+}
+
+// planClose decides whether a close scans a table whose balance is as of opened, and returns the seal for it to store.
+func (d *Destination) planClose(ctx context.Context, tx pgx.Tx, t *table, opened, until client.Timestamp) (scan bool, seal int64, err error) {
+	if seal, err = (&writer{d: d, conn: tx.Conn()}).readSeal(ctx, t); err != nil {
+		return false, 0, err
+	}
+	if scan, err = d.needsScan(ctx, tx, t, seal, int64(opened), int64(until)); err != nil {
+		return false, 0, err
+	}
+	scanned, err := d.lastScan(ctx, tx, t)
+	if err != nil {
+		return false, 0, err
+	}
+	if !scan && opened.Sub(scanned) < 2*scrubAge { // A sink that runs only briefly may finish no scrub.
+		if until.Sub(scanned) >= scrubAge {
+			d.scrubWanted = true
+		}
+		return false, seal, nil
+	}
+	ahead, err := t.hasVersionsAhead(ctx, tx, until)
+	if err != nil {
+		return false, 0, err
+	}
+	if ahead {
+		seal = 0
+	}
+	return true, seal, d.noteScan(ctx, tx.Conn(), t, int64(until)) // The note counts only if the close commits.
 }
 
 // rowsPerLookup is about how many rows a scan adds up in the time that it takes to look up one changed key.
