@@ -17,8 +17,13 @@ Every destination gets the whole value beside the typed columns. So a driver's p
 | | **Delete only if the previous value matched** | Chosen |
 | A condition that fails | Count it as false | Rejected. An amount in quotes would drop an invoice in silence |
 | | **Make the row a misfit, with the reason in place of its value** | Chosen. Every destination already stops on those or sets them aside |
+| A key that fits no table | Send its whole value, since no rule covers it | The first version did. `load/1/draft` then gave away what `load/1` withheld |
+| | Apply its neighbour's rules | Rejected. Its fields may have other paths |
+| | **Withhold all of its value** | Chosen. A history fills a new table from its dead letters, and could not from these, so there the sink stops |
 | Billing's audit | Skip it for such tables | Rejected |
 | | **Store the difference between the feed's sums and those of what was written** | Chosen. A lost or repeated change still fails the close, whether or not it was withheld |
+
+YAML reads `where: ! value.private` as a tag and `value.private`, which sent exactly the rows that were to be withheld. The parsed node keeps no sign of the tag, so the file's text is searched for it.
 
 A plain hash of a phone number can be reversed by trying all numbers, so `hash` has a secret. For the same reason a close deletes the digests of whole values.
 Those of open periods are in the sink's own tables, as is the digest in a position's history.

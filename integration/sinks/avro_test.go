@@ -3,8 +3,14 @@
 package sinks
 
 import (
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/integration/outside"
@@ -58,5 +64,36 @@ func TestConfluentsClientReadsAvroAcrossAnEditAndATakeover(t *testing.T) {
 				t.Errorf("record %d lacks %s: %s", i, part, lines[i])
 			}
 		}
+	}
+}
+
+func TestAvroRidesOutItsRegistryAndSaysWhyALoginFails(t *testing.T) {
+	t.Parallel()
+	k, l := outside.StartKafka(t), startLab(t)
+	var calls atomic.Int32
+	registry := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, password, _ := r.BasicAuth(); password != "SECRET@1" {
+			w.WriteHeader(http.StatusUnauthorized)
+		} else if calls.Add(1) < 3 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			_, _ = w.Write([]byte(`{"id":7}`))
+		}
+	}))
+	defer registry.Close()
+	authority := filepath.Join(t.TempDir(), "ca.crt")
+	must(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: registry.Certificate().Raw}), 0o600))
+	run := func(password string, flags ...string) process {
+		return l.catchUp(t, append([]string{"kafka", "--brokers", k.Addr, "--topic=loads", "--format=avro",
+			"--schema-registry", strings.Replace(registry.URL, "//", "//ann:"+password+"@", 1)}, flags...)...)
+	}
+	l.commit(t, "load/1", "1")
+	untrusting := run("SECRET%401")
+	untrusting.says("unknown authority")
+	_ = untrusting.Process.Kill()
+	logs := untrusting.output() + run("SECRET", "--schema-registry-ca", authority).exits(1, "user and password").output()
+	logs += run("SECRET%401", "--schema-registry-ca", authority).exits(0, "connecting again").output()
+	if records := consume(t, k, "loads"); len(records) != 1 || records[0].Value[4] != 7 || strings.Contains(logs, "SECRET") {
+		t.Errorf("the topic has %v, and the sinks said:\n%s", records, logs)
 	}
 }

@@ -15,7 +15,10 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
 func get(t testing.TB, url string) string {
@@ -89,7 +92,7 @@ func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 			t.Parallel()
 			d, logs := start(t), ""
 			args := func(rules string) []string {
-				return append([]string{kind, "--name", kind, "--dead-letter", "--mask-key=0123456789abcdef", "--tables", tablesFile(t, `tables: {loads: {prefix: `+kind+`/, `+rules+`,
+				return append([]string{kind, "--name", kind, "--dead-letter", "--mask-key=0123456789abcdef", "--tables", tablesFile(t, `tables: {loads: {pattern: "`+kind+`/{id}", `+rules+`,
   mask: {value.card: last4, value.email: hash}, where: 'value.status != "draft" && int(value.weight ?? 1) > 0', columns: {miles: bigint, card: text}}}`)}, d.flags...)
 			}
 			sync := func() {
@@ -113,6 +116,13 @@ func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 			l.commit(t, kind+"/cut", `{"driver":{"phone":"SECRET"`, kind+"/undecided", `{"weight":"SECRET"}`)
 			sync()
 			sync() // It replays the dead letters.
+			l.commit(t, kind+"/stays/draft", `{"driver":{"phone":"SECRET"}}`)
+			if kind == "postgres" { // A history could never replay a letter that lacks its value.
+				logs += l.catchUp(t, args(`omit: [value.driver.phone]`)...).exits(1, "add a table whose pattern it matches").output()
+			} else {
+				sync()
+				sync()
+			}
 			logs += l.catchUp(t, args(`omit: []`)...).exits(1, "omit value.driver.phone").output()
 
 			all := d.dump()
@@ -125,5 +135,53 @@ func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAKeyOfNoTableIsBilledOnceItHasOneThatWithholds(t *testing.T) {
+	t.Parallel()
+	l, url := startLab(t), outside.StartPostgres(t).URL
+	run := func(more string, flags ...string) process {
+		return l.start(t, append([]string{"postgres", "--name=postgres", "--url", url, "--history", "--period=1s", "--dead-letter", "--until", l.now(t).Add(time.Second).String(),
+			"--tables", tablesFile(t, `tables: {loads: {pattern: "load/{id}", omit: [value.phone]}`+more+`}`)}, flags...)...)
+	}
+	const stops = `, stops: {pattern: "load/{id}/stop/{n}", keep: [value.city]}`
+	run("").exits(0, "")
+	l.commit(t, "load/1/stop/1", `{"city":"Reno","phone":"SECRET"}`)
+	run("").exits(1, "add a table whose pattern it matches")
+	run(stops).exits(0, "")
+	l.commit(t, "load/1/junk", `{"phone":"SECRET"}`)
+	run(stops).exits(1, "--discard")
+	l.commit(t, "load/1/junk", "")
+	run(stops, "--discard=load/1/junk").exits(0, "")
+	var all, billed string
+	must(t, connect(t, url).QueryRow(t.Context(), `SELECT schema_to_xml('public', true, true, '')::text, concat(
+		(SELECT value FROM postgres_closed_periods, stops_in_period(period_end)), (SELECT sum(count) FROM postgres_closed_periods))`).Scan(&all, &billed))
+	if strings.Contains(all, "SECRET") || billed != `{"city":"Reno"}3` {
+		t.Errorf("the bills and the count of closed changes are %s, in a database that has %s", billed, all)
+	}
+}
+
+func TestNoDigestConfirmsAGuessAtAWithheldField(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A sink's progress can confirm a guess at a withheld field", "has the digest of the whole value") {
+		return
+	}
+	l, url := startLab(t), outside.StartPostgres(t).URL
+	conn := connect(t, url)
+	l.start(t, "postgres", "--name=pins", "--url", url, "--tables", tablesFile(t, `tables: {loads: {prefix: load/, omit: [value.pin]}}`)).says("copying")
+	for range 1000 { // A position has only the changes that are not yet settled.
+		l.commit(t, "load/1", `{"pin":1234}`)
+		time.Sleep(50 * time.Millisecond)
+		var history string
+		must(t, conn.QueryRow(t.Context(), `SELECT coalesce(progress->>'history', '') FROM pins_progress`).Scan(&history))
+		position, _ := timeline.Parse(history)
+		if position.Older.Sum.Count == 0 {
+			continue
+		}
+		whole, err := l.feed.Audit(t.Context(), position.Older.From, position.TS, client.Keys{})
+		if must(t, err); position.Older.Sum.Digest == whole.Digest {
+			t.Fatal("the progress has the digest of the whole values")
+		}
 	}
 }

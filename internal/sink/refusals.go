@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // ErrBehindLetter is a Writer's reason for a delete that must wait, because its key has never fitted and has a dead letter.
@@ -69,6 +70,10 @@ func (d *deadLetters) refuse(ctx context.Context, w Writer, c client.Change, rea
 	}
 	if isFatal(reason) {
 		return reason
+	}
+	if d.needs.EveryVersion && string(c.Value) == tables.StrayValue { // A table that was added for it could not be filled from such a letter.
+		return Fatal(fmt.Errorf("%w; it cannot be a dead letter, since its value may have what a table withholds, "+
+			"so if it is to have no table, delete it in the store and give --discard with its key", reason))
 	}
 	refused := &RefusedError{Key: c.Key, TS: c.TS, Reason: reason, everyVersion: d.needs.EveryVersion}
 	replayed := d.replaying.Load() || errors.Is(reason, ErrBehindLetter) || d.isStored(l)

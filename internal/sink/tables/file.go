@@ -54,6 +54,9 @@ func Load(path string) (*Set, error) {
 
 // Parse reads the YAML of a tables file. It refuses whatever it does not know.
 func Parse(text []byte) (*Set, error) {
+	if at := whereWithTag.FindIndex(text); at != nil {
+		return nil, fmt.Errorf(`line %d: YAML would drop the "!" that begins this where, so put it in single quotes`, 1+bytes.Count(text[:at[1]], []byte("\n")))
+	}
 	var document yaml.Node
 	documents := yaml.NewDecoder(bytes.NewReader(text))
 	if err := documents.Decode(&document); err != nil && !errors.Is(err, io.EOF) {

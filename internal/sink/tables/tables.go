@@ -56,6 +56,8 @@ type Table struct {
 	keyParts    int          // The highest KeyPart of any column.
 	fields      *field       // The paths of all columns that read the value, or nil.
 	withheld    *withholding // Or nil.
+	// withholdsStrays is set on the table to which Lookup gives the keys that match no pattern, if any of its family withholds something.
+	withholdsStrays bool
 }
 
 // A Format says what a table's whole keys or values are.
@@ -108,6 +110,9 @@ func newSet(all []*Table) *Set {
 		} else {
 			s.families = append(s.families, []*Table{t})
 		}
+	}
+	for _, family := range s.families {
+		family[0].withholdsStrays = slices.ContainsFunc(family, (*Table).Withholds)
 	}
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,9 @@ type condition struct {
 	text    string
 	program *vm.Program
 }
+
+// whereWithTag finds a condition whose "!" YAML would take for a tag. The parser keeps no sign of that, and the filter would be reversed.
+var whereWithTag = regexp.MustCompile(`(?m)^[^#\n]*\bwhere["']?\s*:\s+!`)
 
 // variables are what a condition can read.
 type variables struct {

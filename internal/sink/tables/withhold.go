@@ -32,6 +32,8 @@ const (
 	minMaskKeyBytes = 16
 	// withheldPrefix begins what stands in for a value to which the rules cannot be applied. That is not JSON, so it is a misfit.
 	withheldPrefix = "withheld, because "
+	// StrayValue stands in for the value of a key that fits no table, where a table under the same prefix withholds something.
+	StrayValue = withheldPrefix + "its key fits no table"
 )
 
 // withholding is what a table keeps from its destination.
@@ -155,10 +157,13 @@ func (t *Table) Withholds() bool { return t.withheld != nil && len(t.withheld.te
 func (t *Table) Filters() bool { return t.withheld != nil && t.withheld.where != nil }
 
 // View returns what a destination may see of a row's value, or nil if the row is filtered out. A value to which the
-// rules cannot be applied is replaced by a misfit that has nothing of it. The table's rules do not cover a key that is not its own.
+// rules cannot be applied is replaced by a misfit that has nothing of it. So is that of a key which has no rules, being no table's.
 func (t *Table) View(key, value []byte) []byte {
 	w := t.withheld
-	if !t.Withholds() || !t.Owns(key) {
+	if t.withholdsStrays && !t.Owns(key) {
+		return []byte(StrayValue)
+	}
+	if !t.Withholds() {
 		if value == nil {
 			return []byte{}
 		}

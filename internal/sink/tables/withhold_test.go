@@ -58,6 +58,7 @@ func TestBadRulesAreRefused(t *testing.T) {
 		`omit: [value.a, value.a.b]`: "overlaps", `mask: {value.a: md5}`: "stars, last4 or hash", `mask: {value.a: hash}`: "RANGEFEED_MASK_KEY",
 		`omit: [value.a], columns: {a: text}`: "is omitted", `keep: [value.b], columns: {a: text}`: "is omitted",
 		`mask: {value.a: stars}, columns: {a: bigint}`: "must be text", `omit: [value.a], value: any`: "must be json",
+		`where: ! value.private`: "put it in single quotes", `where: !value.private `: "put it in single quotes",
 		`where: status == 1`: "unknown name status", `where: now() > value.due`: "unknown name now", `where: ""`: "must be a condition",
 	} {
 		set, err := Parse([]byte(`tables: {loads: {prefix: load/, ` + rules + `}}`))
@@ -87,4 +88,17 @@ func FuzzView(f *testing.F) {
 			t.Errorf("the view of %q is %q", value, view)
 		}
 	})
+}
+
+func TestAKeyOfNoTableHasNoValueBesideATableThatWithholds(t *testing.T) {
+	set, err := Parse([]byte(`tables: {loads: {pattern: "load/{id}"}, drivers: {pattern: "load/{id}/driver", omit: [value.phone]}, yards: {pattern: "yard/{id}"}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const value = `{"phone":1}`
+	for key, want := range map[string]string{"load/1": value, "load/1/driver": "{}", "load/1/driver/old": StrayValue, "yard/1/old": value} {
+		if got := set.Lookup([]byte(key)).View([]byte(key), []byte(value)); string(got) != want {
+			t.Errorf("%s has the view %s, want %s", key, got, want)
+		}
+	}
 }
