@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -82,6 +83,17 @@ func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 				}
 				return all
 			}, []string{`{"before":null,"after":{"key":"kafka/joins"`, `{"before":{"key":"kafka/leaves"`, `"op":"d"`}}
+		},
+		"webhook": func(t *testing.T) destination {
+			dir := t.TempDir()
+			endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if body, err := io.ReadAll(r.Body); err != nil || os.WriteFile(filepath.Join(dir, r.Header.Get("Webhook-Id")), body, 0o600) != nil {
+					w.WriteHeader(http.StatusInternalServerError)
+				}
+			}))
+			t.Cleanup(endpoint.Close)
+			return destination{[]string{"--to", endpoint.URL, "--outbox", t.TempDir(), "--before"}, func() string { return dumpFiles(t, dir) },
+				[]string{`"key":"webhook/leaves","before":`, `"key":"webhook/cut","misfit":"it is not JSON"`, `"key":"webhook/stays/draft","misfit":"its key fits no table"`}}
 		},
 		"parquet": func(t *testing.T) destination {
 			dir := t.TempDir()

@@ -185,6 +185,17 @@ func (t *Table) View(key, value []byte) []byte {
 	return w.appendView(make([]byte, 0, len(value)), bytes.TrimSpace(value), &w.root, false)
 }
 
+// WhyNoRow returns "" unless a key is not the table's own, or View has put a reason in place of its value.
+func (t *Table) WhyNoRow(key, view []byte) string {
+	if !t.Owns(key) {
+		return strings.TrimPrefix(StrayValue, withheldPrefix)
+	}
+	if reason, replaced := bytes.CutPrefix(view, []byte(withheldPrefix)); replaced && t.Withholds() {
+		return string(reason)
+	}
+	return ""
+}
+
 func (w *withholding) appendView(dst, raw []byte, r *rule, onlyKept bool) []byte {
 	onlyKept = onlyKept || r.onlyKept
 	switch isScalar := raw[0] != '{' && raw[0] != '['; {

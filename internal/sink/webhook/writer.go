@@ -10,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/ndjson"
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 type writer struct {
@@ -31,14 +32,14 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		if !c.Row {
 			w.sum = w.sum.Plus(c.Sum())
 		}
-		if err := w.add(ctx, appendChange(w.lines, c, w.cfg.Tables.Lookup(c.Key).Name)); err != nil {
+		if err := w.add(ctx, appendChange(w.lines, c, w.cfg.Tables.Lookup(c.Key))); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func appendChange(b []byte, c client.Change, table string) []byte {
+func appendChange(b []byte, c client.Change, table *tables.Table) []byte {
 	switch {
 	case c.Row:
 		b = append(b, `{"type":"row","ts":"`...)
@@ -48,7 +49,10 @@ func appendChange(b []byte, c client.Change, table string) []byte {
 		b = append(b, `{"type":"change","op":"put","ts":"`...)
 	}
 	b = append(strconv.AppendUint(b, uint64(c.TS), 10), `",`...)
-	b = ndjson.AppendField(append(ndjson.AppendField(b, "table", []byte(table)), ','), "key", c.Key)
+	b = ndjson.AppendField(append(ndjson.AppendField(b, "table", []byte(table.Name)), ','), "key", c.Key)
+	if reason := table.WhyNoRow(c.Key, c.Value); reason != "" { // The endpoint would take it for one.
+		b = ndjson.AppendField(append(b, ','), "misfit", []byte(reason))
+	}
 	if !c.Delete {
 		b = ndjson.AppendField(append(b, ','), "value", c.Value)
 	}
