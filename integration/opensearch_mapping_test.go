@@ -155,6 +155,20 @@ func TestOpenSearchTakesAFieldThatChangesItsKind(t *testing.T) {
 	o.expectCounts(t, "mixed", map[string]int{"value.n:>9007199254740992": 1, "value.due:soon": 1, "value.due:>2027-01-03": 1})
 }
 
+func TestOpenSearchComparesQuotedNumbersAfterWordsOrRefusesThem(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "In OpenSearch, a range misses numbers in quotes if their field began with words", "finds 0 documents in blank") {
+		return
+	}
+	o := startOpenSearch(t)
+	h := takeOver(t, o.destination(t, "blank"), "only")
+	must(t, h.apply(10, put(10, "a", `{"kg":""}`)))
+	if err := h.apply(20, put(20, "b", `{"kg":"10"}`)); !strings.Contains(fmt.Sprint(err), "value.kg is a text") {
+		must(t, err)
+		o.expectCounts(t, "blank", map[string]int{"value.kg:>9": 1})
+	}
+}
+
 func largeIDAfterASmallOne(t *testing.T, o openSearchSystem) {
 	h := takeOver(t, o.destination(t, "replies"), "only")
 	must(t, h.apply(10, put(10, "a", `{"parent":0}`)), h.apply(20, put(20, "b", `{"parent":1798761600123456789}`)))
