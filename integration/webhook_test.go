@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -126,4 +127,19 @@ func (s *webhookSystem) read(t testing.TB, name string) contents {
 		}
 	}
 	return all.contents
+}
+
+func TestAWebhookRefusesAnOutboxThatWasSetBack(t *testing.T) {
+	t.Parallel()
+	s, l := startWebhook(t), startLab(t)
+	run := func() *process {
+		must(t, l.commit(t.Context(), map[string]string{"hook/a": "1"}))
+		return l.startSink(t, s, "hook", "--until", l.now(t).String())
+	}
+	outbox, old := filepath.Join(s.outbox, "hook"), filepath.Join(t.TempDir(), "old")
+	run().expectExit(t, 0, "")
+	must(t, os.CopyFS(old, os.DirFS(outbox)))
+	run().expectExit(t, 0, "")
+	must(t, os.RemoveAll(outbox), os.Rename(old, outbox))
+	run().expectExit(t, 1, "start a sink with a new --name")
 }

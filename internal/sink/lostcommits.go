@@ -85,6 +85,10 @@ func (g *lossGuard) checkLength(ctx context.Context, w Writer, p Progress) error
 }
 
 func (g *lossGuard) lostTogether(evidence string) error {
+	if g.needs.Numbered {
+		return Fatal(fmt.Errorf("the sink's progress has been set back, since %s; it would give new events the numbers of earlier ones, "+
+			"so put the latest progress back, or start a sink with a new --name and then run `rangefeed consumer delete %s`", evidence, g.cfg.Consumer()))
+	}
 	return Fatal(fmt.Errorf("the destination has lost records together with the progress for them, since %s; "+
 		"its readers could get changes twice, and miss others: stop them all, run `rangefeed consumer delete %s`, start the sink again, and then start the readers afresh",
 		evidence, g.cfg.Consumer()))

@@ -70,7 +70,7 @@ func New(cfg Config) (*Destination, error) {
 // Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
 	schema := sink.SchemaOf(d.cfg.Tables, func(t *tables.Table) string { return t.Name })
-	return sink.Needs{Tables: d.cfg.Tables, Schema: schema, Before: d.cfg.Before, Appends: true}
+	return sink.Needs{Tables: d.cfg.Tables, Schema: schema, Before: d.cfg.Before, Appends: true, Numbered: true}
 }
 
 // Open implements sink.Destination.
