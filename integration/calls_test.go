@@ -37,6 +37,7 @@ import (
 //	commit               a is writes, as "key=value,key=#size,deleted"
 //	lock, finish         the two halves of a commit, for our own writers
 //	race                 a commit from several threads, for Java
+//	apart                each write in a transaction and a thread of its own, with one call of commit, for Java
 //
 // A read is answered with its rows in that form, and a commit with its timestamp.
 type storeCall struct {
@@ -89,7 +90,7 @@ func (l *lab) stockPython(t *testing.T) []caller {
 }
 
 func (l *lab) stockJava(t *testing.T) []caller {
-	java := map[string]string{"scan": "Transaction.java"}
+	java := map[string]string{"scan": "io.rangefeed.Transaction"}
 	return []caller{
 		{"java-3.3.5", "get batch scan commit", java, drive(t, l.javaCalls("stock", "tikv"))},
 		{"java-3.3.0", "get batch scan commit", java, drive(t, l.javaCalls("stock", "tikv-old"))},
@@ -99,8 +100,8 @@ func (l *lab) stockJava(t *testing.T) []caller {
 func (l *lab) ourCallers(t *testing.T) []caller {
 	return []caller{
 		{"our-python", "get batch scan own commit", nil, drive(t, l.pythonCalls("ours", outside.Root("python")))},
-		{"our-java-3.3.5", "get scan own commit", nil, drive(t, l.javaCalls("ours", "tikv"))},
-		{"our-java-3.3.0", "get scan own commit", nil, drive(t, l.javaCalls("ours", "tikv-old"))},
+		{"our-java-3.3.5", "get batch scan own commit", nil, drive(t, l.javaCalls("ours", "tikv"))},
+		{"our-java-3.3.0", "get batch scan own commit", nil, drive(t, l.javaCalls("ours", "tikv-old"))},
 	}
 }
 

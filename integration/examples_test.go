@@ -69,7 +69,7 @@ func TestExamples(t *testing.T) {
 
 	t.Run("java", func(t *testing.T) {
 		for _, load := range []string{"j1", "j2"} {
-			start(t, outside.Java("tikv", "Bookings", strings.Join(l.ControlAddrs(), ","), load)).expectExit(t, 0, "load/"+load+" booked\n")
+			start(t, outside.Java("java", "Bookings", strings.Join(l.ControlAddrs(), ","), capture, load)).expectExit(t, 0, "load/"+load+" booked\n")
 		}
 		sameRows(t, l.scan(t, "count/", l.now(t)), map[string]string{"count/loads": "2"})
 	})

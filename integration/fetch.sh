@@ -28,7 +28,16 @@ jars() {
 fetch_kafka() { jars "$1"; }
 fetch_opensearch() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/opensearch/Launcher.java; }
 fetch_readers() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/readers/*.java; }
-fetch_tikv() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/*.java ../examples/java/*.java; }
+# The Java module and its example are built from copies, by the steps of examples/README.md.
+fetch_java() {
+  mkdir -p "$1"
+  cp -r ../java "$1/module"
+  cp -r ../examples/java "$1/example"
+  mvn --quiet --batch-mode --file "$1/module" install
+  mvn --quiet --batch-mode --file "$1/example" package org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies -DoutputDirectory="$1"
+  cp "$1"/example/target/*.jar "$1"
+}
+fetch_tikv() { jars "$1" && cp "$cache"/java/{rangefeed,gson,lz4}-*.jar "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/*.java; }
 fetch_tikv-old() { fetch_tikv "$1"; }
 fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
 fetch_engines() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/engines.txt; }
@@ -86,8 +95,10 @@ once kafka java/kafka/*
 once opensearch java/opensearch/*
 once registry
 once readers java/readers/*
-once tikv java/tikv/* ../examples/java/*
-once tikv-old java/tikv-old/* java/tikv/* ../examples/java/*
+module=(../java/pom.xml ../java/src/main/java/io/rangefeed/*)
+once java "${module[@]}" ../examples/java/pom.xml ../examples/java/src/main/java/*
+once tikv java/tikv/* "${module[@]}"
+once tikv-old java/tikv-old/* java/tikv/* "${module[@]}"
 wait $python
 wait $engines
 once python-old

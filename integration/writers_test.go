@@ -211,7 +211,7 @@ func TestStockJavaCommitsAnEmptyValue(t *testing.T) {
 	_, err := drive(t, l.javaCalls("stock", "tikv"))(storeCall{"commit", 0, "a=", ""})
 	if got := l.scan(t, "a", l.now(t)); err == nil && !maps.Equal(got, map[string]string{"a": ""}) {
 		t.Errorf("the store has %q", got)
-	} else if err != nil && !strings.Contains(err.Error(), "Transaction.java") {
+	} else if err != nil && !strings.Contains(err.Error(), "io.rangefeed.Transaction") {
 		t.Errorf("the refusal names no way forward: %v", err)
 	}
 }

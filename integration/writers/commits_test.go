@@ -66,11 +66,7 @@ func TestWritersCommitAnySizeInTheProtocolThatTheClusterAsksFor(t *testing.T) {
 }
 
 func (l lab) loseAnswers() (mend func()) {
-	rule := fault.Rule{To: []string{fault.Outside}, Cut: true, Reset: true}
-	for _, n := range l.Stores {
-		rule.From = append(rule.From, n.Name)
-	}
-	return l.Apply(rule)
+	return l.Apply(fault.Rule{From: namesOf(l.Stores), To: []string{fault.Outside}, Cut: true, Reset: true})
 }
 
 func TestAWriterIsToldOfASequencedCommitWhoseAnswersWereAllLost(t *testing.T) {

@@ -26,6 +26,9 @@ import (
 // patience bounds each wait.
 const patience = 2 * time.Minute
 
+// quickStart spares the CPU of Java's optimizing compiler.
+const quickStart = "-XX:TieredStopAtLevel=1"
+
 func must(t testing.TB, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {
@@ -77,6 +80,13 @@ func underBothProtocols(t *testing.T, cfg cluster.Config, test func(*testing.T, 
 	}
 }
 
+func namesOf(nodes []*cluster.Node) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
 // A writer takes the verbs of integration/calls_test.go, and these:
 //
 //	write  a is writes, which are committed blind
@@ -97,6 +107,7 @@ func (l lab) writers(giveUpSeconds int) map[string]writer {
 	control := strings.Join(l.ControlAddrs(), ",")
 	return map[string]writer{
 		"python": l.drive(exec.Command(outside.Fetched("python", "bin", "python"), outside.Root("integration", "python", "calls.py"), "ours", control), giveUpSeconds),
+		"java":   l.drive(outside.Java("tikv", quickStart, "Calls", "sessionless", control), giveUpSeconds),
 	}
 }
 

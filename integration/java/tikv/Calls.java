@@ -1,14 +1,20 @@
+import io.rangefeed.Database;
+import io.rangefeed.Transaction;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
-import java.lang.reflect.AccessibleObject;
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tikv.common.TiConfiguration;
@@ -20,20 +26,36 @@ import org.tikv.txn.KVClient;
 
 /**
  * Makes the call on each line of its input, and prints the answer. See integration/calls_test.go.
- * Its arguments are "stock" or "ours", and control's addresses.
+ * Its arguments are "stock", "ours" or "sessionless", and control's addresses.
  */
 public final class Calls {
+  interface Handler {
+    String answer(String[] words) throws Exception;
+  }
+
+  private static Database db;
   private static Transaction locked;
 
   public static void main(String[] args) throws Exception {
-    TiSession session = TiSession.create(TiConfiguration.createDefault(args[1]));
-    BufferedReader in = new BufferedReader(new InputStreamReader(System.in));
-    for (String line; (line = in.readLine()) != null; ) {
-      String[] words = line.split(" ", -1);
+    TiSession session = args[0].equals("sessionless") ? null : TiSession.create(TiConfiguration.createDefault(args[1]));
+    serve(words -> {
       long ts = Long.parseUnsignedLong(words[1]);
+      if (args[0].equals("stock")) {
+        return stock(session, words[0], ts, words[2], words[3]);
+      } else if (db == null) {
+        db = session != null ? Database.on(session) : Database.connect(args[1], null, Duration.ofSeconds(Long.parseLong(System.getenv("GIVE_UP_AFTER"))));
+      }
+      return ours(session, words[0], ts, words[2], words[3]);
+    });
+    System.exit(0); // A session leaves threads behind.
+  }
+
+  static void serve(Handler handler) throws Exception {
+    BufferedReader in = new BufferedReader(new InputStreamReader(System.in, "UTF-8"));
+    for (String line; (line = in.readLine()) != null; ) {
       String answer;
       try {
-        answer = "ok " + (args[0].equals("stock") ? stock(session, words[0], ts, words[2], words[3]) : ours(session, words[0], ts, words[2], words[3]));
+        answer = "ok " + handler.answer(line.split(" ", -1));
       } catch (Exception failure) {
         answer = "error";
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
@@ -42,7 +64,6 @@ public final class Calls {
       }
       System.out.println("\n@ " + answer.replace('\n', ' '));
     }
-    System.exit(0); // The client leaves threads behind.
   }
 
   private static String stock(TiSession session, String verb, long ts, String a, String b) throws Exception {
@@ -56,7 +77,7 @@ public final class Calls {
           ByteString value = client.get(bytes(a), ts);
           return value.isEmpty() ? "" : show(Stream.of(Map.entry(bytes(a), value)));
         }
-        case "batch" -> pairs = client.batchGet(ConcreteBackOffer.newCustomBackOff(20_000), Arrays.stream(a.split(",")).map(Calls::bytes).collect(Collectors.toList()), ts);
+        case "batch" -> pairs = client.batchGet(ConcreteBackOffer.newCustomBackOff(20_000), keys(a), ts);
         default -> pairs = b.isEmpty() ? client.scan(bytes(a), ts) : client.scan(bytes(a), bytes(b), ts);
       }
       return show(pairs.stream().map(pair -> Map.entry(pair.getKey(), pair.getValue())));
@@ -70,44 +91,91 @@ public final class Calls {
       return show(Stream.ofNullable(Transaction.snapshot(session, ts).get(bytes(a))).map(value -> Map.entry(bytes(a), value)));
     } else if (verb.equals("scan")) {
       return show(Transaction.snapshot(session, ts).scan(bytes(a), bytes(b)).entrySet().stream());
+    } else if (verb.equals("batch")) {
+      return show((session == null ? db.batchGet(keys(a)) : db.snapshot(ts).batchGet(keys(a))).entrySet().stream());
+    } else if (verb.equals("write")) {
+      Map<ByteString, ByteString> puts = new HashMap<>();
+      List<ByteString> deletes = new ArrayList<>();
+      parse(a, puts::put, deletes::add);
+      return settled(() -> db.write(puts, deletes.toArray(ByteString[]::new)));
+    } else if (verb.equals("count")) {
+      return settled(() -> db.update(txn -> {
+        Map<ByteString, ByteString> values = txn.batchGet(keys(a));
+        keys(a).forEach(key -> txn.put(key, bytes(Long.toString(Long.parseLong(values.getOrDefault(key, bytes("0")).toStringUtf8()) + 1))));
+        parse(b, txn::put, txn::delete);
+      }));
+    } else if (verb.equals("apart")) {
+      return inThreads(Stream.of(a.split(",")).map(write -> () -> {
+        Transaction txn = Transaction.begin(session);
+        parse(write, txn::put, txn::delete);
+        return Long.toString(txn.commit());
+      }));
     }
-    Transaction txn = Transaction.begin(session);
+    Transaction txn = db.begin();
     if (verb.equals("own")) {
       txn.put(bytes(a), bytes("own"));
       return show(txn.scan(bytes(a), bytes(b)).entrySet().stream());
     }
-    for (String write : a.split(",")) {
-      String[] pair = write.split("=", 2);
-      if (pair.length == 1) {
-        txn.delete(bytes(write));
-      } else {
-        txn.put(bytes(pair[0]), bytes(pair[1].startsWith("#") ? "x".repeat(Integer.parseInt(pair[1].substring(1))) : pair[1]));
-      }
-    }
+    parse(a, txn::put, txn::delete);
     switch (verb) {
-      case "lock" -> {
-        Field keys = Transaction.class.getDeclaredField("keys"), writes = Transaction.class.getDeclaredField("writes");
-        Method prepare = Transaction.class.getDeclaredMethod("prepare");
-        AccessibleObject.setAccessible(new AccessibleObject[] {keys, writes, prepare}, true);
-        keys.set(txn, List.copyOf(((Map<?, ?>) writes.get(txn)).keySet()));
-        prepare.invoke(locked = txn);
+      case "begin", "lock" -> {
+        if (verb.equals("lock")) {
+          callPrivate(callPrivate(txn, "twoPhases"), "prepare");
+        }
+        locked = txn;
         return "";
       }
       case "race" -> {
-        List<FutureTask<String>> calls = Stream.generate(() -> new FutureTask<>(() -> outcome(txn))).limit(4).toList();
-        for (FutureTask<String> call : calls) {
-          new Thread(call).start();
-          Thread.sleep(1);
-        }
-        Set<String> answers = new TreeSet<>();
-        for (FutureTask<String> call : calls) {
-          answers.add(call.get());
-        }
-        return String.join(" and ", answers);
+        return inThreads(Stream.<Callable<String>>generate(() -> () -> outcome(txn)).limit(4));
       }
       default -> {
         return outcome(txn);
       }
+    }
+  }
+
+  private static Object callPrivate(Object target, String name) throws Exception {
+    Method method = target.getClass().getDeclaredMethod(name);
+    method.setAccessible(true);
+    return method.invoke(target);
+  }
+
+  /** Returns the different answers. */
+  private static String inThreads(Stream<Callable<String>> jobs) throws Exception {
+    List<FutureTask<String>> calls = jobs.map(FutureTask::new).toList();
+    for (FutureTask<String> call : calls) {
+      new Thread(call).start();
+      Thread.sleep(1);
+    }
+    Set<String> answers = new TreeSet<>();
+    for (FutureTask<String> call : calls) {
+      answers.add(call.get());
+    }
+    return String.join(" and ", answers);
+  }
+
+  private static List<ByteString> keys(String list) {
+    return Arrays.stream(list.split(",")).map(Calls::bytes).collect(Collectors.toList());
+  }
+
+  private static void parse(String writes, BiConsumer<ByteString, ByteString> put, Consumer<ByteString> delete) {
+    for (String write : writes.split(",")) {
+      String[] pair = write.split("=", 2);
+      if (pair.length == 1) {
+        delete.accept(bytes(write));
+      } else {
+        put.accept(bytes(pair[0]), bytes(pair[1].startsWith("#") ? "x".repeat(Integer.parseInt(pair[1].substring(1))) : pair[1]));
+      }
+    }
+  }
+
+  private static String settled(Callable<Long> commit) throws Exception {
+    try {
+      return commit.call().toString();
+    } catch (Transaction.Aborted abort) {
+      return "aborted: " + abort.getMessage();
+    } catch (Transaction.Unknown unknown) {
+      return outcome(unknown.transaction());
     }
   }
 

@@ -1,0 +1,139 @@
+package io.rangefeed;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import javax.net.ssl.HttpsURLConnection;
+
+/** Sends requests to the capture nodes, and goes round them when one fails. */
+final class CaptureNodes {
+  private static final System.Logger LOG = System.getLogger("io.rangefeed");
+  /** A node that sends nothing for SILENCE_MS is left, and the next gets twice as long. */
+  private static final int SILENCE_MS = 2_000, MAX_SILENCE_MS = 32_000, MS_BETWEEN_WARNINGS = 10_000, MAX_ERROR_BYTES = 1 << 20;
+
+  private final List<String> addresses;
+  /** Null without TLS. */
+  private final Certs certs;
+
+  private final long giveUpMs;
+  private int at, silenceMs = SILENCE_MS;
+  /** Null unless the last try has failed. */
+  private Patience failing;
+
+  private long warnAt = Patience.millis();
+
+  CaptureNodes(List<String> addresses, Certs certs, long giveUpMs) {
+    this.addresses = addresses;
+    this.certs = certs;
+    this.giveUpMs = giveUpMs;
+  }
+
+  /** Returns the same nodes for another request, which begins where this one is. */
+  CaptureNodes fork() {
+    CaptureNodes other = new CaptureNodes(addresses, certs, giveUpMs);
+    other.at = at;
+    return other;
+  }
+
+  /** A POST, or a GET if the body is null. */
+  record Request(String path, String body) {}
+
+  /**
+   * Asks the present node, and returns its 200. The request is made from its consumer's count of deletions, which makes
+   * a late copy harmless. After an IOException, call {@link #failed} and try again.
+   */
+  Lines send(Function<Long, Request> request) throws IOException, FeedException {
+    for (long deletions = 0; ; ) {
+      HttpURLConnection reply = open(request.apply(deletions));
+      try {
+        if (reply.getResponseCode() == HttpURLConnection.HTTP_OK) {
+          return new Lines(reply);
+        }
+        deletions = deletionsIn(reply);
+      } catch (IOException | FeedException failure) {
+        reply.disconnect();
+        throw failure;
+      }
+    }
+  }
+
+  private HttpURLConnection open(Request request) throws IOException {
+    URI uri = URI.create((certs == null ? "http://" : "https://") + addresses.get(at) + request.path);
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(certs.read().getSocketFactory()); // Each time, so that renewed certificates are picked up.
+    }
+    connection.setConnectTimeout(silenceMs);
+    connection.setReadTimeout(silenceMs);
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestProperty("Connection", "close");
+    if (request.body != null) {
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      try (OutputStream out = connection.getOutputStream()) {
+        out.write(request.body.getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    return connection;
+  }
+
+  /** Returns the count of deletions that a refusal asks for, and throws any other refusal. */
+  private static long deletionsIn(HttpURLConnection reply) throws IOException, FeedException {
+    int status = reply.getResponseCode();
+    String text;
+    try (InputStream body = reply.getErrorStream()) {
+      byte[] bytes = body == null ? new byte[0] : body.readNBytes(MAX_ERROR_BYTES);
+      text = new String(bytes, StandardCharsets.UTF_8);
+      if (status < HttpURLConnection.HTTP_OK || status >= HttpURLConnection.HTTP_INTERNAL_ERROR || bytes.length < reply.getContentLength()) {
+        throw new IOException("status " + status + ": " + text.strip());
+      }
+    }
+    try {
+      JsonObject error = JsonParser.parseString(text).getAsJsonObject().getAsJsonObject("error");
+      if (error.get("code").getAsString().equals("deletions_differ")) {
+        return error.get("deletions").getAsLong();
+      }
+      throw new FeedException(error);
+    } catch (RuntimeException unreadable) { // It may be a proxy's.
+      throw new FeedException("unknown", String.format("status %d: %.200s", status, text));
+    }
+  }
+
+  void served() {
+    failing = null;
+  }
+
+  void advanced() {
+    silenceMs = SILENCE_MS;
+  }
+
+  /** Turns to the next node after a pause, unless it is time to give up. */
+  void failed(IOException failure) throws FeedException, InterruptedException {
+    String why = addresses.get(at) + ": " + failure;
+    if (Patience.millis() >= warnAt) {
+      warnAt = Patience.millis() + MS_BETWEEN_WARNINGS;
+      LOG.log(System.Logger.Level.WARNING, "a capture node has failed; " + why);
+    }
+    if (failure instanceof SocketTimeoutException) {
+      silenceMs = Math.min(2 * silenceMs, MAX_SILENCE_MS);
+    }
+    at = (at + 1) % addresses.size();
+    failing = Objects.requireNonNullElseGet(failing, () -> new Patience(giveUpMs));
+    if (!failing.pause()) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      throw new FeedException(FeedException.UNAVAILABLE, "no capture node can serve; " + why);
+    }
+  }
+}

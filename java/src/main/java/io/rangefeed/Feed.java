@@ -1,0 +1,348 @@
+package io.rangefeed;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import io.rangefeed.Event.Change;
+import io.rangefeed.Event.Checkpoint;
+import io.rangefeed.Event.Heartbeat;
+import io.rangefeed.Event.Row;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.tikv.shade.com.google.protobuf.ByteString;
+
+/**
+ * Reads the change feed in commit order, with each change once. It checks every checkpoint's count and digest,
+ * and resumes on another capture node if one fails, falls silent or is stuck.
+ *
+ * <p>It is for one thread. To stop it from another, interrupt that thread.
+ */
+public final class Feed implements AutoCloseable {
+  /** Says what to read. With nothing set, that is all keys from now on. */
+  public static final class Builder {
+    private final List<String> addresses;
+    private final Map<String, List<String>> query = new LinkedHashMap<>();
+    private Certs certs;
+    private long giveUpMs = Long.MAX_VALUE / 2;
+
+    private Builder(List<String> addresses) {
+      this.addresses = addresses;
+    }
+
+    /** Uses TLS, with a directory from {@code rangefeed cert}, unless that is null. Renewed certificates are picked up. */
+    public Builder certs(Path dir) {
+      certs = dir == null ? null : new Certs(dir);
+      return this;
+    }
+
+    /** Fails once no node has served for this long. By default it keeps trying. */
+    public Builder giveUpAfter(Duration time) {
+      giveUpMs = time.toMillis();
+      return this;
+    }
+
+    /** Reads the keys with this prefix. Up to 64 prefixes may be added, which are read as one feed. */
+    public Builder prefix(ByteString prefix) {
+      List<String> all = new ArrayList<>(query.getOrDefault("prefix_base64", List.of()));
+      all.add(base64(prefix));
+      query.put("prefix_base64", all);
+      return this;
+    }
+
+    public Builder prefix(String prefix) {
+      return prefix(ByteString.copyFromUtf8(prefix));
+    }
+
+    /** Reads only the keys whose hash, modulo count, is index. */
+    public Builder partition(int index, int count) {
+      return set("partition", index + "/" + count);
+    }
+
+    /** Reads under a name, whose last acknowledgement is the default start. A name that does not exist is created where the feed starts. */
+    public Builder consumer(String name) {
+      return set("consumer", name);
+    }
+
+    /** Reads the changes above a position. A cluster that does not hold everything up to there refuses it. */
+    public Builder from(Position position) {
+      return from(position.ts()).set("history", position.history());
+    }
+
+    /** Reads the changes above a bare timestamp, with which nothing can tell whether the cluster has been restored. */
+    public Builder from(long ts) {
+      query.remove("history");
+      return set("from", Long.toString(ts));
+    }
+
+    /** Ends after a checkpoint of exactly this timestamp. */
+    public Builder until(long ts) {
+      return set("until", Long.toString(ts));
+    }
+
+    /** Begins with a row for each key that is live at the start, in key order. The first checkpoint follows the last row. */
+    public Builder snapshot() {
+      return set("snapshot", "true");
+    }
+
+    /** Adds the previous value to each change. */
+    public Builder before() {
+      return set("before", "true");
+    }
+
+    /** Goes on across the declared losses with these ids. */
+    public Builder acceptLoss(String... ids) {
+      return set("accept_loss", String.join(",", ids));
+    }
+
+    private Builder set(String name, String value) {
+      query.put(name, List.of(value));
+      return this;
+    }
+
+    /** Returns once a node has accepted the feed. */
+    public Feed open() throws FeedException, InterruptedException {
+      if (certs != null) {
+        certs.check();
+      }
+      Feed feed = new Feed(new CaptureNodes(addresses, certs, giveUpMs), new LinkedHashMap<>(query));
+      feed.connect();
+      return feed;
+    }
+  }
+
+  private static final int HEARTBEATS_BEFORE_LEAVING = 2, MAX_HEARTBEATS_IF_CUT_OFF = 8;
+  private static final long TICKS_BETWEEN_QUIET_ACKS = 5_000L << 18;
+
+  private final CaptureNodes nodes;
+  private final Map<String, List<String>> query;
+  /** Null between connections. */
+  private Lines lines;
+
+  private Lineage lineage;
+  /** Null amid a snapshot. */
+  private Position position;
+
+  private boolean over, failed;
+  private int heartbeats, heartbeatsBorne = HEARTBEATS_BEFORE_LEAVING;
+  private long acknowledgedTs, unacknowledgedChanges;
+
+  private Feed(CaptureNodes nodes, Map<String, List<String>> query) {
+    this.nodes = nodes;
+    this.query = query;
+  }
+
+  /** Takes the capture nodes as host:port, with commas between them, in order of preference. */
+  public static Builder at(String addresses) {
+    return new Builder(Addresses.parse(addresses));
+  }
+
+  /** Waits for the next event. It returns null once the feed has reached its end, or has been closed. After a FeedException there is no more. */
+  public Event next() throws FeedException, InterruptedException {
+    if (failed) {
+      throw new IllegalStateException("the feed has failed: open another");
+    }
+    try {
+      Event event = null;
+      while (event == null && !over) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        connect();
+        try {
+          event = accept(lines.next());
+        } catch (IOException failure) {
+          leave(failure);
+        }
+      }
+      return event;
+    } catch (FeedException failure) {
+      failed = true;
+      close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Returns the last checkpoint that {@link #next} has given, or else the start. A feed from there repeats the changes given since.
+   * It is null until a snapshot is complete, since such a feed would skip the remaining rows.
+   */
+  public Position position() {
+    return position;
+  }
+
+  /**
+   * Acknowledges {@link #position} as the feed's consumer. Call it at every checkpoint, once the changes before it have had their effect.
+   * Checkpoints that cover no change are sent only every few seconds, and at the feed's end. Amid a snapshot nothing is sent.
+   */
+  public void ack() throws FeedException, InterruptedException {
+    if (!query.containsKey("consumer")) {
+      throw new IllegalStateException("only a feed with a consumer can acknowledge");
+    }
+    if (position == null) {
+      return;
+    }
+    String ts = Long.toString(position.ts());
+    long due = List.of(ts).equals(query.get("until")) ? 1 : TICKS_BETWEEN_QUIET_ACKS;
+    if (unacknowledgedChanges == 0 && position.ts() - acknowledgedTs < due) {
+      return;
+    }
+    String path = "/v1/consumers/" + escape(query.get("consumer").get(0)) + "/ack";
+    JsonObject body = new JsonObject();
+    body.addProperty("ts", ts);
+    body.addProperty("history", position.history());
+    for (CaptureNodes tried = nodes.fork(); ; ) {
+      try {
+        tried.send(deletions -> {
+          body.addProperty("deletions", deletions);
+          return new CaptureNodes.Request(path, body.toString());
+        }).close();
+        break;
+      } catch (IOException failure) {
+        tried.failed(failure);
+      }
+    }
+    acknowledgedTs = position.ts();
+    unacknowledgedChanges = 0;
+  }
+
+  @Override
+  public void close() {
+    over = true;
+    disconnect();
+  }
+
+  private void connect() throws FeedException, InterruptedException {
+    while (lines == null) {
+      try {
+        lines = nodes.send(this::request);
+        if (lineage == null) {
+          begin();
+        } else {
+          lineage.reconnected();
+        }
+      } catch (IOException failure) {
+        leave(failure);
+      }
+    }
+  }
+
+  private void begin() throws IOException {
+    lines.fill();
+    Position start = new Position(Long.parseLong(lines.header("Rangefeed-From")), lines.header("Rangefeed-History"));
+    lineage = new Lineage(start, query.containsKey("snapshot"));
+    position = lineage.inSnapshot ? null : start;
+  }
+
+  private CaptureNodes.Request request(long deletions) {
+    Map<String, List<String>> now = new LinkedHashMap<>(query);
+    if (lineage != null) {
+      now.put("from", List.of(Long.toString(lineage.resume.ts())));
+      now.put("history", List.of(lineage.resume.history()));
+      now.put("snapshot", List.of(Boolean.toString(lineage.inSnapshot)));
+      if (lineage.inSnapshot) {
+        now.put("snapshot_after_base64", List.of(base64(lineage.lastRow)));
+      }
+    }
+    if (now.containsKey("consumer")) {
+      now.put("deletions", List.of(Long.toString(deletions)));
+    }
+    return new CaptureNodes.Request(now.entrySet().stream()
+        .flatMap(entry -> entry.getValue().stream().map(value -> entry.getKey() + "=" + escape(value)))
+        .collect(Collectors.joining("&", "/v1/feed?", "")), null);
+  }
+
+  private void leave(IOException failure) throws FeedException, InterruptedException {
+    disconnect();
+    nodes.failed(failure);
+  }
+
+  private void disconnect() {
+    if (lines != null) {
+      lines.close();
+    }
+    lines = null;
+    heartbeats = 0;
+  }
+
+  /** Returns what to hand out for a line, or null. */
+  private Event accept(String text) throws FeedException, IOException {
+    try {
+      JsonObject line = JsonParser.parseString(text).getAsJsonObject();
+      nodes.served();
+      switch (line.get("type").getAsString()) {
+        case "change" -> {
+          ByteString value = line.get("op").getAsString().equals("put") ? bytes(line, "value") : null;
+          ByteString before = line.has("before") || line.has("before_base64") ? bytes(line, "before") : null;
+          return lineage.accept(new Change(line.get("ts").getAsLong(), bytes(line, "key"), value, before));
+        }
+        case "checkpoint" -> {
+          advanced();
+          Position at = new Position(line.get("ts").getAsLong(), line.get("history").getAsString());
+          Checkpoint whole = lineage.accept(new Checkpoint(at, line.get("count").getAsLong(), Long.parseUnsignedLong(line.get("digest").getAsString(), 16)));
+          if (whole != null) {
+            position = at;
+            unacknowledgedChanges += whole.count();
+          }
+          return whole;
+        }
+        case "row" -> {
+          advanced();
+          return lineage.accept(new Row(bytes(line, "key"), bytes(line, "value")));
+        }
+        case "progress" -> {
+          advanced();
+          if (line.has("history")) {
+            lineage.resume = new Position(lineage.resume.ts(), line.get("history").getAsString());
+          }
+        }
+        case "heartbeat" -> {
+          return heartbeat(line.get("held_by") instanceof JsonObject held ? held.get("cause").getAsString() : null);
+        }
+        case "error" -> throw new FeedException(line);
+        case "end" -> close();
+        default -> {} // A later build may add types.
+      }
+      return null;
+    } catch (RuntimeException unreadable) {
+      throw new FeedException(FeedException.BROKEN_FEED, String.format("cannot read the line %.200s: %s", text, unreadable));
+    }
+  }
+
+  private void advanced() {
+    heartbeats = 0;
+    heartbeatsBorne = HEARTBEATS_BEFORE_LEAVING;
+    nodes.advanced();
+  }
+
+  /** Leaves a node that sends only heartbeats, since it may be cut off from the stores. Each next one gets twice as long, as a long replay needs. */
+  private Heartbeat heartbeat(String cause) throws IOException {
+    boolean cutOff = "no_quorum".equals(cause) || "broken_link".equals(cause);
+    if (++heartbeats >= heartbeatsBorne || cutOff && heartbeats >= MAX_HEARTBEATS_IF_CUT_OFF) {
+      heartbeatsBorne = 2 * heartbeats;
+      throw new IOException("the node sends only heartbeats");
+    }
+    return new Heartbeat(cause);
+  }
+
+  private static ByteString bytes(JsonObject line, String name) {
+    return line.has(name)
+        ? ByteString.copyFromUtf8(line.get(name).getAsString())
+        : ByteString.copyFrom(Base64.getDecoder().decode(line.get(name + "_base64").getAsString()));
+  }
+
+  private static String base64(ByteString bytes) {
+    return Base64.getEncoder().encodeToString(bytes.toByteArray());
+  }
+
+  private static String escape(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

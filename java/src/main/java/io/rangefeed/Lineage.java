@@ -1,0 +1,124 @@
+package io.rangefeed;
+
+import io.rangefeed.Event.Change;
+import io.rangefeed.Event.Checkpoint;
+import io.rangefeed.Event.Row;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
+import org.tikv.shade.com.google.protobuf.ByteString;
+
+/**
+ * Turns successive connections, each resumed from the last checkpoint, into one feed. It does no I/O.
+ * Digests are checked over what is handed out, so they also vouch for the dropping of repeats.
+ */
+final class Lineage {
+  private record Sum(long count, long digest) {
+    static final Sum NONE = new Sum(0, 0);
+
+    Sum plus(long moreCount, long moreDigest) {
+      return new Sum(count + moreCount, digest + moreDigest);
+    }
+  }
+
+  private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
+
+  /** The last checkpoint received, from which the next connection starts. */
+  Position resume;
+
+  boolean inSnapshot;
+  ByteString lastRow = ByteString.EMPTY;
+  /** The last change handed out, and whether this connection has yet to get past it. */
+  private Change last;
+
+  private boolean repeating;
+  /** The changes since the last checkpoint handed out, and what the checkpoints received since then have promised. */
+  private Sum handed = Sum.NONE, promised = Sum.NONE;
+  /** What had been handed out when this connection began, and how much of that the cluster has sent or vouched for again. */
+  private Sum carried = Sum.NONE, repeated = Sum.NONE;
+
+  Lineage(Position start, boolean inSnapshot) {
+    this.inSnapshot = inSnapshot;
+    resume = start;
+    last = new Change(start.ts(), ByteString.EMPTY, null, null);
+  }
+
+  void reconnected() {
+    repeating = true;
+    carried = handed;
+    repeated = promised;
+  }
+
+  Row accept(Row row) throws FeedException {
+    if (!inSnapshot || Cluster.ORDER.compare(row.key(), lastRow) <= 0) {
+      throw broken("the row " + row.key().toStringUtf8() + " is out of place");
+    }
+    lastRow = row.key();
+    return row;
+  }
+
+  /** Returns null for a repeat. */
+  Change accept(Change change) throws FeedException {
+    if (inSnapshot || change.ts() <= resume.ts()) {
+      throw broken("a change at " + change.ts() + " arrived with the checkpoint at " + resume.ts());
+    }
+    if (change.ts() < last.ts() || change.ts() == last.ts() && Cluster.ORDER.compare(change.key(), last.key()) <= 0) {
+      if (!repeating) {
+        throw broken(change.key().toStringUtf8() + " at " + change.ts() + " is out of order");
+      }
+      repeated = repeated.plus(1, digest(change));
+      return null;
+    }
+    checkRepeats(change.ts());
+    last = change;
+    handed = handed.plus(1, digest(change));
+    return change;
+  }
+
+  /** Another node may cut its checkpoints elsewhere. One that would follow changes above it is added to the next, and null is returned. */
+  Checkpoint accept(Checkpoint checkpoint) throws FeedException {
+    long ts = checkpoint.position().ts();
+    if (inSnapshot ? ts != resume.ts() : ts <= resume.ts()) {
+      throw broken("checkpoint " + ts + " followed " + resume.ts());
+    }
+    resume = checkpoint.position();
+    inSnapshot = false;
+    promised = promised.plus(checkpoint.count(), checkpoint.digest());
+    if (ts < last.ts()) {
+      if (!repeating) {
+        throw broken("checkpoint " + ts + " followed a change at " + last.ts());
+      }
+      return null;
+    }
+    checkRepeats(ts);
+    if (!handed.equals(promised)) {
+      throw broken("checkpoint " + ts + " has " + promised + ", but what arrived has " + handed);
+    }
+    Checkpoint whole = new Checkpoint(resume, handed.count, handed.digest);
+    handed = promised = Sum.NONE;
+    return whole;
+  }
+
+  /** Ends the repeats. A position does not cover the changes above it, so only the reader can tell that a restore has lost them. */
+  private void checkRepeats(long through) throws FeedException {
+    if (repeating && !repeated.equals(carried)) {
+      throw new FeedException(FeedException.HISTORY_DIVERGED,
+          "the cluster no longer has all that it sent up to " + through + ", so it has been restored to an earlier state: build afresh from a snapshot");
+    }
+    repeating = false;
+  }
+
+  private static long digest(Change change) {
+    ByteString value = Objects.requireNonNullElse(change.value(), ByteString.EMPTY);
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + 1 + Integer.BYTES + change.key().size() + value.size());
+    bytes.putLong(change.ts()).put((byte) (change.value() == null ? 'D' : 'P')).putInt(change.key().size());
+    change.key().copyTo(bytes);
+    value.copyTo(bytes);
+    return HASH.hash(bytes.array(), 0, bytes.capacity(), 0);
+  }
+
+  private static FeedException broken(String why) {
+    return new FeedException(FeedException.BROKEN_FEED, why);
+  }
+}
