@@ -8,6 +8,33 @@ The first thirteen are those of [the guarantees](../docs/guarantees.md), and the
 what was committed from the writers' records, and compares every change, checkpoint, snapshot, audit, read and sink with that. It is not part of the project.
 In an earlier check, with one write taken out of the record on purpose, the bills, states, periods, files, manifests, topics and indexes were all reported wrong.
 
+## The check of sequenced commits
+
+**The method.** The recorder and checker of [the check before](#the-check-after-the-fixes-for-broken-links) got nine kinds of writer, with 30 to 50% of their writes on twelve keys.
+They were `kv.DB` with sequenced, two-phase and blind commits, `kv.Open` and TiKV's own Go client with inserts, Python, Java, `POST /v1/txn`, and a new client of [the commit call](../docs/commit-call.md).
+That client withholds, delays, repeats and cancels its parts, has some transactions aborted by an operator, and then asks every anchor for the outcome. A third of `kv.DB`'s commits had a short deadline, and resolved any lost answer.
+HTTP callers hung up early, and sent their ids again, at once and later. The checker also requires that parts agree, that an id has one answer, that conditions and inserts hold just before the commit,
+that every 409 has a cause, that `GET /v1/kv` is current, and that no lock is left. The last five runs also restored a backup that was taken during a flood of blind writes.
+
+**The faults** were aimed at the oracle and at the leaders of the hot keys. Those were killed, frozen or cut off, singly, together and with a rack. Anchors' ranges were split, merged and transferred, also under floods of shared keys and of wide transactions.
+Stores restarted beside a dead peer, the horizon was forced up to the slowest reader, and writes began again after a rest.
+
+**No transaction was torn, lost or wrongly committed, no change came below a checkpoint, and no lock was left.** Eight runs on four or seven stores had 92,490 commits, 14,368 resolved answers, 80 rounds of faults, and about 4,200 splits, merges, moves and transfers.
+The checker rejected 23 doctored records of 23. It also caught both builds that had bugs planted in the recovery of parts: one tore a transaction, and the other stopped its stores.
+One of the eight runs failed, since a frozen store died of SIGHUP. The shell that had started the run had exited, which does the same to a frozen `sleep`. That run's answers were right, and its fault then passed three times.
+
+Reading the code, trying the HTTP calls with bad input and every role, and looking at the writers' waits found these faults, which are fixed:
+
+- [A repeated id was told that it had committed](bugs/a-repeated-id-was-told-that-it-had-committed.md), although it had failed. That was the only wrong answer. The recorder missed it, since it keeps the horizon below the ids that it will repeat.
+- A request with an `id` and no conditions conflicted on every key that it wrote, and took up to 24 s beside other writers. Its writes are now blind parts.
+  Amid splits and merges, the HTTP writers' longest gap between commits was 5.6 and 7.2 s in two runs before that change, and 1.1 s in a third. It was 0.7 s in one run after it.
+- Three stalled uploads held up another caller's `GET /v1/kv` for 14 s. Small requests now have room of their own, but large ones still wait for each other.
+- A body with a byte order mark was refused.
+
+**A flood of blind writes starves every other writer of its keys.** Transactions that had read, and two-phase ones, committed next to nothing for the 8 to 13 s of each flood. [That limit](../docs/sequenced-commits.md#other-requests-that-meet-a-part) remains.
+
+Power loss, old disks, wrong clocks, network delay and large clusters were not tried, and neither were faults under TLS. The machine was crowded, so promise 12's time was not judged.
+
 ## The check after the fixes for broken links
 
 A new recorder and checker, which share no code with the project's, judged what `client/kv`, `rangefeed.writer` and `Transaction.java` were told, and what Go, Python and plain HTTP readers got in both orders.
