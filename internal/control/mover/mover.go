@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
@@ -54,8 +53,7 @@ type Config struct {
 
 // A Mover is safe for concurrent use.
 type Mover struct {
-	cfg          Config
-	scatterMoves *semaphore.Weighted
+	cfg Config
 
 	mu         sync.Mutex // Comes before the directory's lock.
 	planner    *placement.Planner
@@ -67,7 +65,7 @@ type Mover struct {
 
 // New returns a Mover. It serves requests at once, and the planner while Run does.
 func New(cfg Config) *Mover {
-	m := &Mover{cfg: cfg, scatterMoves: semaphore.NewWeighted(maxScatterMoves), background: map[*placement.Task]context.CancelFunc{}}
+	m := &Mover{cfg: cfg, background: map[*placement.Task]context.CancelFunc{}}
 	cfg.Live.Directory(func(d *directory.Directory) { m.planner = placement.New(cfg.Placement, d) })
 	return m
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
@@ -29,7 +30,7 @@ const (
 	// maxScatterers is how many ranges one request scatters at a time, and
 	// maxTransfers how many leads of one chunk it passes on at a time.
 	maxScatterers, maxTransfers = 512, 8
-	// maxScatterMoves is how many chunks move at a time. While a move lasts, its six stores are each other's
+	// maxScatterMoves is how many chunks one request moves at a time. While a move lasts, its six stores are each other's
 	// peers. With thousands at once every store of a large cluster has a hundred peers, and little time left to finish any.
 	maxScatterMoves = 128
 )
@@ -177,10 +178,11 @@ func (m *Mover) Scatter(ctx context.Context, keys [][]byte) error {
 	})
 	defer m.plan(func(*placement.Planner, *directory.Directory) { m.scatters, m.paused = m.scatters-1, time.Now() })
 
+	sc := scatter{m, semaphore.NewWeighted(maxScatterMoves)}
 	g, gctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxScatterers)
 	for i, cut := range cuts {
-		g.Go(func() error { return m.spread(gctx, chunks[i], cut.Range.Bytes) })
+		g.Go(func() error { return sc.spread(gctx, chunks[i], cut.Range.Bytes) })
 	}
 	if err := g.Wait(); err != nil {
 		return err
@@ -188,8 +190,14 @@ func (m *Mover) Scatter(ctx context.Context, keys [][]byte) error {
 	return m.Split(ctx, keys) // Pins the keys that were boundaries already.
 }
 
+// A scatter is one request. It has a limit of its own, so that its moves hold up no other request however long they take.
+type scatter struct {
+	*Mover
+	moves *semaphore.Weighted
+}
+
 // spread takes neighbouring chunks, which are now one range of that size, to their places.
-func (m *Mover) spread(ctx context.Context, chunks []placement.Chunk, size uint64) error {
+func (m scatter) spread(ctx context.Context, chunks []placement.Chunk, size uint64) error {
 	if len(chunks) == 1 {
 		return m.settle(ctx, chunks[0])
 	}
@@ -218,7 +226,7 @@ func (m *Mover) spread(ctx context.Context, chunks []placement.Chunk, size uint6
 }
 
 // settle moves a chunk, splits it, and deals out its leads.
-func (m *Mover) settle(ctx context.Context, c placement.Chunk) error {
+func (m scatter) settle(ctx context.Context, c placement.Chunk) error {
 	moved := m.try(ctx, c.Starts[0], placement.Goal{Voters: c.Voters, Leader: c.Leaders[0]})
 	if err := m.split(ctx, c.Starts[1:], true); err != nil || !moved {
 		return err
@@ -239,12 +247,12 @@ func (m *Mover) settle(ctx context.Context, c placement.Chunk) error {
 }
 
 // try takes key's range to a goal, and reports whether it got there.
-func (m *Mover) try(ctx context.Context, key []byte, goal placement.Goal) bool {
+func (m scatter) try(ctx context.Context, key []byte, goal placement.Goal) bool {
 	if goal.Voters != (directory.Copyset{}) {
-		if m.scatterMoves.Acquire(ctx, 1) != nil {
+		if m.moves.Acquire(ctx, 1) != nil {
 			return false
 		}
-		defer m.scatterMoves.Release(1)
+		defer m.moves.Release(1)
 	}
 	return m.request(ctx, key, false, func(_ *placement.Planner, r, _ *directory.Range) (*placement.Task, error) {
 		return placement.NewTask(placement.Scatter, goal, r), nil
