@@ -16,7 +16,7 @@ func TestBeatsFollowTheLoadAndKeepTheirPromises(t *testing.T) {
 	const seconds = 20
 	for _, c := range []struct{ stores, timestampsPerSecond, least, most int }{
 		{9, 0, 4, 4}, {400, 0, 4, 4}, {400, 1, 4, 6},
-		{9, 500, 55, 55}, {100, 500, 10, 10}, {400, 4000, 10, 10},
+		{9, 500, 55, 55}, {100, 500, 10, 10}, {400, 500, 5, 5}, {400, 4000, 10, 10},
 		{9, 40_000, 200, 200}, {100, 16_000, 20, 20}, {400, 500_000, 20, 20}, {1000, 500_000, 8, 8},
 	} {
 		s := Schedule{Stores: c.stores}
@@ -46,6 +46,19 @@ func TestAStoreHurriesOneBeatAndEndsNoRest(t *testing.T) {
 		if _, next := s.Beat(due); due != Gap(pace, 100) || next != RestGap || s.Due() != due+RestGap {
 			t.Errorf("%s: beats are due at %s and %s, and %s was promised between them", pace, due, s.Due(), next)
 		}
+	}
+}
+
+func TestStampsAloneBringBusyBeatsButDoNotAddToTheirStarts(t *testing.T) {
+	s := Schedule{Stores: 100}
+	s.Demand(60)
+	if s.Stamped(60); s.loaded() {
+		t.Error("60 commits count as one for each of 100 stores")
+	}
+	s.Beat(0)
+	s.Stamped(100)
+	if pace, _ := s.Beat(s.Due()); pace != pb.Pace_PACE_BUSY {
+		t.Errorf("after a stamp for each store, the pace is %s", pace)
 	}
 }
 

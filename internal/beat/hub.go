@@ -57,6 +57,14 @@ func (h *Hub) Demand(count int) {
 	})
 }
 
+// Stamped is [Schedule.Stamped].
+func (h *Hub) Stamped(count int) {
+	h.change(func() {
+		h.schedule.Stamped(count)
+		h.demanded = true
+	})
+}
+
 // Hurry is [Schedule.Hurry].
 func (h *Hub) Hurry(pace pb.Pace) { h.change(func() { h.schedule.Hurry(pace) }) }
 

@@ -24,7 +24,8 @@ const (
 	// So the gap grows by gapPerStore without limit, which keeps those nodes to 8,000 messages a second.
 	gapPerStore = 125 * time.Microsecond
 	// It is also a frame from each store to each of its peers. In a larger cluster a store has more peers,
-	// and a beat buys less, since the checkpoint follows the slowest of more stores.
+	// and a beat buys less, since the checkpoint follows the slowest of more stores. Above 200 stores
+	// the light gap grows again, until it is a rest, since most of them then have no part in any commit of a gap.
 	busyGapPerStore, maxBusyGap   = 500 * time.Microsecond, 50 * time.Millisecond
 	lightGapPerStore, maxLightGap = 2 * time.Millisecond, 100 * time.Millisecond
 	// burst is how many beats of the light pace can be saved up. A transaction uses three: after its
@@ -40,7 +41,7 @@ func Gap(pace pb.Pace, stores int) time.Duration {
 	case pb.Pace_PACE_RESTING:
 		return max(busy, RestGap)
 	case pb.Pace_PACE_LIGHT:
-		return max(busy, 2*minGap, min(forAll(lightGapPerStore), maxLightGap))
+		return max(busy, 2*minGap, min(forAll(lightGapPerStore), maxLightGap), min(forAll(busyGapPerStore), RestGap))
 	default:
 		return busy
 	}
@@ -57,11 +58,18 @@ type Schedule struct {
 	promised pb.Pace       // By the latest beat.
 	// These are since the latest beat.
 	demand int
+	stamps int
 	hurry  pb.Pace
 }
 
 // Demand notes that so many timestamps have been handed out, at which something may commit or read.
 func (s *Schedule) Demand(count int) { s.demand += count }
+
+// Stamped is Demand for sequenced commits. They do not add to their own start timestamps, which may have been taken in this gap or long before.
+func (s *Schedule) Stamped(count int) {
+	s.stamps += count
+	s.demand = max(s.demand, s.stamps)
+}
 
 // Hurry notes that a store needs the next beat at a pace.
 func (s *Schedule) Hurry(pace pb.Pace) { s.hurry = max(s.hurry, pace) }

@@ -72,7 +72,6 @@ func (s beatService) Follow(stream pb.Beats_FollowServer) error {
 }
 
 func (s beatService) hearBeatRequests(stream pb.Beats_FollowServer, tickets chan<- *beat.Ticket) error {
-	s.beats.Hurry(pb.Pace_PACE_LIGHT) // The store does not know yet how long it may have to wait.
 	for {
 		req, err := stream.Recv()
 		if err != nil {

@@ -56,7 +56,8 @@ type Sequencer[S comparable] struct {
 	ready    []*ballot // Every part is in favour.
 
 	sentAt, fencedAt time.Duration
-	unfenced         bool // There has been a stamp since the last fence.
+	unfenced         int // The stamps since the last fence.
+	beat             timestamp.TS
 }
 
 // A seat is one session's state.
@@ -65,6 +66,7 @@ type seat struct {
 	unanswered int
 	answers    []Answer // Yet to be sent.
 	sentAt     time.Duration
+	beat       timestamp.TS // The latest that it has been sent.
 	// marks ascend, and only the first may have a round that is confirmed.
 	marks []mark
 }
@@ -126,21 +128,26 @@ func (q *Sequencer[S]) Step(now time.Duration, send func(S, *Down)) (again time.
 	}
 	q.tally.expire(now)
 	waiting := slices.ContainsFunc(q.sessions, func(s S) bool { return q.seats[s].unanswered > 0 })
-	if !waiting && !q.unfenced && len(q.ready) == 0 {
+	if !waiting && q.unfenced == 0 && len(q.ready) == 0 {
 		return 0
 	}
 	fence, inOffice := q.stamp()
 	if !inOffice { // It falls silent, and the stores look elsewhere.
 		return max(gap, waitingFenceGap)
 	}
-	if now >= q.fenceDue() {
-		q.fencedAt, q.unfenced = now, false
+	limit := fence
+	if now >= q.fenceDue() && !q.followsBeats() {
+		q.fencedAt, q.unfenced = now, 0
 	} else {
 		fence = 0
 	}
 	window := min(max(totalWindow/max(stores, 1), minWindow), maxWindow)
 	for _, name := range q.sessions {
-		if s := q.seats[name]; fence != 0 || len(s.answers) > 0 || s.unanswered > 0 && now-s.sentAt >= heartbeatGap {
+		s := q.seats[name]
+		if q.followsBeats() {
+			fence = q.beatFor(s, limit)
+		}
+		if fence != 0 || len(s.answers) > 0 || s.unanswered > 0 && now-s.sentAt >= heartbeatGap {
 			m := &Down{Answers: s.answers, Fence: fence, Window: window}
 			s.unanswered, s.answers, s.sentAt, q.sentAt = s.unanswered-len(s.answers), nil, now, now
 			send(name, m)
@@ -150,7 +157,7 @@ func (q *Sequencer[S]) Step(now time.Duration, send func(S, *Down)) (again time.
 }
 
 func (q *Sequencer[S]) fenceDue() time.Duration {
-	if q.unfenced {
+	if q.unfenced > 0 {
 		return q.fencedAt + fenceGap(len(q.sessions))
 	}
 	return q.fencedAt + max(fenceGap(len(q.sessions)), waitingFenceGap)
@@ -177,7 +184,7 @@ func (q *Sequencer[S]) stamp() (fence timestamp.TS, ok bool) {
 		// A floor is too high if a store has heard of a later epoch, or if the writer has made up its start.
 		if commit := fence - timestamp.TS(due); commit > b.floor {
 			b.answer(commit)
-			q.unfenced = true
+			q.unfenced++
 		} else {
 			b.drop()
 		}

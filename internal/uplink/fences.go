@@ -14,6 +14,7 @@ import (
 
 const (
 	// A beat is given up once it is twice as late as beats have lately been, within these bounds.
+	// The lower grows with the cluster, since a beat must reach all stores.
 	// Even at rest, that is no later than a silent oracle is replaced.
 	minBeatSlack, maxBeatSlack = timestampHedge, 150 * time.Millisecond
 	// A late beat is forgotten slackFade times as slowly as time passes.
@@ -31,6 +32,7 @@ type Fences struct {
 	take   func(fence timestamp.TS, next time.Duration)
 	latest timestamp.TS
 	slack  time.Duration
+	next   time.Duration // The longest wait that the latest beat has promised.
 }
 
 // Fences returns a supply that works while its Run does.
@@ -62,19 +64,22 @@ func (f *Fences) Run(ctx context.Context, take func(fence timestamp.TS, next tim
 		}
 		take(f.latest, gap)
 		if c := f.link.preferred.Load(); c.oracle.Load() {
-			f.follow(ctx, c, beat.Gap(pb.Pace_PACE_LIGHT, stores))
+			light := beat.Gap(pb.Pace_PACE_LIGHT, stores)
+			f.next = max(f.next, light)
+			f.follow(ctx, c, min(max(light, minBeatSlack), maxBeatSlack))
 		}
 		sleep.For(ctx, gap-time.Since(began))
 	}
 }
 
-// follow takes one control node's beats until one fails or is overdue. The first is due within next.
-func (f *Fences) follow(ctx context.Context, c *control, next time.Duration) {
+// follow takes one control node's beats until one fails or is overdue. It does not hurry the
+// first, or one store with a bad link would keep all from resting.
+func (f *Fences) follow(ctx context.Context, c *control, leastSlack time.Duration) {
 	var helper sync.WaitGroup
 	defer helper.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	overdue := time.AfterFunc(next+f.slack, cancel)
+	overdue := time.AfterFunc(f.next+max(f.slack, leastSlack), cancel)
 	defer overdue.Stop()
 	stream, err := pb.NewBeatsClient(c.conn).Follow(ctx)
 	if err != nil {
@@ -93,7 +98,7 @@ func (f *Fences) follow(ctx context.Context, c *control, next time.Duration) {
 		send(req)
 		b, err := stream.Recv()
 		took := time.Since(began)
-		f.slack = min(max(f.slack-took/slackFade, 2*(took-next), minBeatSlack), maxBeatSlack)
+		f.slack = min(max(f.slack-took/slackFade, 2*(took-f.next), leastSlack), maxBeatSlack)
 		if err != nil {
 			return
 		}
@@ -101,10 +106,10 @@ func (f *Fences) follow(ctx context.Context, c *control, next time.Duration) {
 		if err != nil || fence <= f.latest {
 			return
 		}
-		f.latest, next = fence, time.Duration(b.NextMicros)*time.Microsecond
-		overdue.Reset(next + f.slack)
+		f.latest, f.next = fence, time.Duration(b.NextMicros)*time.Microsecond
+		overdue.Reset(f.next + f.slack)
 		f.pace.Store(int32(b.Pace))
-		f.take(fence, next)
+		f.take(fence, f.next)
 	}
 }
 

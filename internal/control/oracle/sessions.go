@@ -29,6 +29,7 @@ type desk struct {
 	wake        chan struct{}
 	closed      chan struct{}
 	awaitsRound atomic.Bool
+	beat        atomic.Uint64 // The latest.
 }
 
 // An arrival is a session's message. Without one it is the session's beginning, or its end if that has come.
@@ -58,10 +59,14 @@ func (d *desk) hand(a arrival) {
 
 func (d *desk) roundConfirmed() {
 	if d.awaitsRound.Load() {
-		select {
-		case d.wake <- struct{}{}:
-		default:
-		}
+		d.ring()
+	}
+}
+
+func (d *desk) ring() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -147,8 +152,12 @@ func (t *term) keepSequencing(ctx context.Context) {
 			votes += hear(<-d.arrivals)
 		}
 		d.awaitsRound.Store(q.AwaitsRound()) // Before the step looks at the round.
+		q.SetBeat(timestamp.TS(d.beat.Load()))
 		if again := q.Step(time.Since(t.oracle.started), (*session).send); again > 0 {
 			due.Reset(again)
+		}
+		if stamps := q.Unfenced(); stamps > 0 {
+			t.oracle.cfg.Stamped(stamps)
 		}
 	}
 }

@@ -123,9 +123,11 @@ func (rs *Resolver) Watch(r *Range) {
 	}
 }
 
-// AnyHeld reports whether any range has locks, is frozen or lacks a quorum. One that has only been split or elected needs no new fence.
+// AnyHeld reports whether any range has locks or is frozen. One that has been split or elected, or lacks a quorum, needs no new fence.
 func (rs *Resolver) AnyHeld() bool {
-	return slices.ContainsFunc(rs.watched, func(r *Range) bool { return r.group != nil && r.heldBelow(timestamp.Max-1) })
+	return slices.ContainsFunc(rs.watched, func(r *Range) bool {
+		return r.group != nil && (r.Frozen || r.InFlight != timestamp.Max || len(r.Locks.Holders()) > 0)
+	})
 }
 
 // Resolved returns how far r is resolved.
@@ -147,15 +149,29 @@ func (rs *Resolver) Extend(r *Range, floor timestamp.TS) {
 func (rs *Resolver) CanRise(own support.Probe, step time.Duration) bool {
 	reached := max(rs.watermark, rs.announced)
 	goal := min(reached.Add(step)+1, own.Fence)
-	can := goal > reached &&
-		!slices.ContainsFunc(rs.groups, func(g *group) bool {
-			return !g.stuck && len(g.members) > 0 && g.quorum.Confirmed(own).Fence < goal
-		}) &&
+	can := goal > reached && !rs.awaitsQuorum(own, goal) &&
 		!slices.ContainsFunc(rs.watched, func(r *Range) bool { return r.group != nil && !r.lagging && r.heldBelow(goal) })
 	if can {
 		rs.announced = goal
 	}
 	return can
+}
+
+func (rs *Resolver) awaitsQuorum(own support.Probe, goal timestamp.TS) bool {
+	return slices.ContainsFunc(rs.groups, func(g *group) bool {
+		return !g.stuck && len(g.members) > 0 && g.quorum.Confirmed(own).Fence < goal
+	})
+}
+
+// Awaited returns the first thing that keeps CanRise from being true.
+func (rs *Resolver) Awaited(own support.Probe, step time.Duration) pb.Wait {
+	switch reached := max(rs.watermark, rs.announced); {
+	case own.Fence <= reached:
+		return pb.Wait_WAIT_FENCE
+	case rs.awaitsQuorum(own, min(reached.Add(step)+1, own.Fence)):
+		return pb.Wait_WAIT_QUORUM
+	}
+	return pb.Wait_WAIT_LOCK
 }
 
 // CanCatchUp reports whether a range that is behind the watermark, such as one that has just been elected, can reach it now.
