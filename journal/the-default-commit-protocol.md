@@ -61,7 +61,7 @@ The oracle's failover is the weakest case: sequenced commits won one series and 
 **Fences that a store asks for still lead to watermarks.** The prototype allowed only the session's fences to do so, and so had to push them all the time.
 But a stamp is above its vote's floor. A store may therefore use any fence up to the lowest floor of its unanswered votes, or up to the
 session's fence if that is higher. With no vote open there is no limit, and an idle session carries nothing.
-The oracle pushes a fence to all stores after it has stamped, at most every half millisecond for each store.
+The oracle pushes a fence to all stores after it has stamped, at most every half millisecond for each store. Above 32 stores it [asks for a beat instead](tracing-the-tail.md#two-series-of-fences).
 
 **A store gives up a silent session after 150 ms,** or three times the longest recent silence. Another node becomes the oracle only after 400 ms. So the parts in doubt
 are recovered while the checkpoint stands anyway, and their questions need not go through the new session, as had been planned. Votes wait after a third of that time, which leaves fewer in doubt.

@@ -64,6 +64,7 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 			Checkpoint: uint64(p.intake.shown(oldest.Resolved)), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Previous.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
 			Readers: readers, HeardStores: p.intake.current.Load().Heard(), Unmoved: uint64(oldest.Resolved) <= p.intake.from.Load(),
+			MissedStore: p.intake.current.Load().Missed(), Waits: p.intake.current.Load().Waits(),
 			Build: pb.NewBuild(c.node.Version.Supports()), Run: c.node.Run,
 		})
 		select {

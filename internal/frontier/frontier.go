@@ -64,7 +64,7 @@ func (f *Frontier) Claim(c Claim) {
 	for _, p := range f.cut(c.Span) {
 		if !p.claim.outranks(&c) {
 			f.release(p, pb.Cause_CAUSE_CATCHING_UP)
-			p.claim = &c
+			p.claim, p.former = &c, p.claim.Store
 		}
 	}
 }
@@ -156,6 +156,7 @@ func (f *Frontier) Watermark(store uint64, w *pb.Watermark) {
 	for i := len(s.apart) - 1; i >= 0; i-- {
 		if p := s.apart[i]; p.laggard == nil || p.laggedIn != s.round {
 			p.cause, p.laggard = pb.Cause_CAUSE_UNSPECIFIED, nil
+			p.former = 0
 			if p.own.ts <= ts {
 				f.level(p)
 			}

@@ -22,6 +22,7 @@ type piece struct {
 
 	apartIndex int
 	cause      pb.Cause
+	former     uint64 // The store of the claim before, until a watermark has covered the keys.
 	laggard    *pb.Laggard
 	laggedIn   uint64 // The source's round that listed laggard.
 }

@@ -34,6 +34,15 @@ func (p *piece) status() Status {
 // Checkpoint returns the timestamp that every watched key is resolved to.
 func (f *Frontier) Checkpoint() timestamp.TS { return f.oldest[0].ts }
 
+// HeldBy returns the cause of some keys at the checkpoint, as in a Status, and the store
+// that they have just left, if any. It is cheap enough for every frame.
+func (f *Frontier) HeldBy() (cause pb.Cause, former uint64) {
+	if oldest := f.oldest[0]; oldest.source == nil {
+		return oldest.piece.cause, oldest.piece.former
+	}
+	return pb.Cause_CAUSE_UNSPECIFIED, 0
+}
+
 // Oldest returns the keys of sp that are furthest behind. Their timestamp is
 // the checkpoint of sp. If sp has no watched key, that is timestamp.Max.
 //

@@ -6,7 +6,7 @@ No answer was wrong. A cut may cost time, but this one cost it without need.
 **Cause.** Only a range's leader publishes its changes. The store's peers and control found it well, so nothing took its leaders.
 
 **Fix.** Each capture node tells control which stores it has a working stream from. A store that no capture node of some shard has heard for two seconds is [slow](../slow-stores.md), and so hands over all that it leads.
-A capture node that hears no more than half of the stores has no say. A stream ends after three seconds of silence, so feeds now go on after about six.
+A capture node that hears no more than half of the stores has no say. A stream ends after three seconds of silence, so feeds now go on after about six. One store alone [has since become quicker](../tracing-the-tail.md#a-store-that-only-capture-cannot-hear).
 
 **Cost.** A capture node's report has a new field. The store leads nothing until 30 s after the cut has ended.
 

@@ -401,8 +401,10 @@ type Watermark struct {
 	Laggards []*Laggard `protobuf:"bytes,2,rep,name=laggards,proto3" json:"laggards,omitempty"`
 	// How many of the ranges that it has been lowered for are without a quorum.
 	CoveredWithoutQuorum uint32 `protobuf:"varint,3,opt,name=covered_without_quorum,json=coveredWithoutQuorum,proto3" json:"covered_without_quorum,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The time since the watermark last rose, for each of the store's steps in Wait.
+	WaitedMicros  []uint64 `protobuf:"varint,4,rep,packed,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermark) Reset() {
@@ -456,6 +458,13 @@ func (x *Watermark) GetCoveredWithoutQuorum() uint32 {
 	return 0
 }
 
+func (x *Watermark) GetWaitedMicros() []uint64 {
+	if x != nil {
+		return x.WaitedMicros
+	}
+	return nil
+}
+
 var File_range_proto protoreflect.FileDescriptor
 
 const file_range_proto_rawDesc = "" +
@@ -487,11 +496,12 @@ const file_range_proto_rawDesc = "" +
 	"\bresolved\x18\x04 \x01(\x04R\bresolved\x12)\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x13.rangefeed.v1.CauseR\x05cause\x12\x10\n" +
 	"\x03txn\x18\x06 \x01(\x04R\x03txn\x12\x18\n" +
-	"\aprimary\x18\a \x01(\fR\aprimary\"\x84\x01\n" +
+	"\aprimary\x18\a \x01(\fR\aprimary\"\xa9\x01\n" +
 	"\tWatermark\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x121\n" +
 	"\blaggards\x18\x02 \x03(\v2\x15.rangefeed.v1.LaggardR\blaggards\x124\n" +
-	"\x16covered_without_quorum\x18\x03 \x01(\rR\x14coveredWithoutQuorum*\xac\x01\n" +
+	"\x16covered_without_quorum\x18\x03 \x01(\rR\x14coveredWithoutQuorum\x12#\n" +
+	"\rwaited_micros\x18\x04 \x03(\x04R\fwaitedMicros*\xac\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -39,6 +39,8 @@ type Core struct {
 	counts    counts
 	names     []*pb.RangeName // In key order. They are kept out of the frontier, and only shown.
 	distant   distantLeader
+	signs     map[uint64]time.Time // When each store last sent anything, on any stream.
+	absence   absence
 }
 
 // A stream mirrors what one store has said on its current connection.
@@ -50,6 +52,7 @@ type stream struct {
 	requests   []*pb.StreamSubscribe // Not yet handed to the caller.
 
 	watermark       timestamp.TS
+	steps           steps // What that waited for.
 	heard, advanced time.Time
 	arrived         time.Time // When bytes last came, which may be part of a frame.
 	delivering      bool      // Between Check and Apply.
@@ -64,7 +67,7 @@ type claim struct {
 
 // NewCore returns a Core for the changes above from, of the keys in both sp and partition.
 func NewCore(sp span.Span, partition change.Partition, from timestamp.TS) *Core {
-	return &Core{span: sp, partition: partition, frontier: frontier.New(sp, from), streams: map[uint64]*stream{}}
+	return &Core{span: sp, partition: partition, frontier: frontier.New(sp, from), streams: map[uint64]*stream{}, signs: map[uint64]time.Time{}}
 }
 
 // Connect begins a stream, in place of any earlier one to the same store, and
@@ -113,7 +116,7 @@ func (c *Core) Check(store uint64, f *pb.StreamFrame) (change.Block, error) {
 // After any other error, reconnect.
 func (c *Core) Apply(store uint64, f *pb.StreamFrame, now time.Time) ([]*pb.StreamSubscribe, error) {
 	s := c.streams[store]
-	s.heard, s.delivering = now, false
+	s.heard, s.delivering, c.signs[store] = now, false, now
 	for _, e := range f.GetEvents() {
 		if err := c.event(s, e); err != nil {
 			return nil, err
@@ -122,7 +125,7 @@ func (c *Core) Apply(store uint64, f *pb.StreamFrame, now time.Time) ([]*pb.Stre
 	if w := f.GetWatermark(); w != nil {
 		c.frontier.Watermark(store, w)
 		if ts := timestamp.TS(w.GetTs()); ts > s.watermark {
-			s.watermark, s.advanced = ts, now
+			s.watermark, s.advanced, s.steps = ts, now, stepsOf(w, now.Sub(s.advanced))
 		}
 	}
 	requests := s.requests

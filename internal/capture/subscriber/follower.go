@@ -247,9 +247,12 @@ func (f *follower) take(frame *pb.StreamFrame, out *outbox) error {
 	f.takePrevious(frame.GetPrevious())
 
 	f.mu.Lock()
-	before := f.core.Checkpoint()
-	requests, err := f.core.Apply(store, frame, time.Now())
+	before, held, now := f.core.Checkpoint(), f.core.holder(), time.Now()
+	requests, err := f.core.Apply(store, frame, now)
 	after := f.core.Checkpoint()
+	if after > before {
+		f.noteAdvanceLocked(held, store, now)
+	}
 	if len(requests) > 0 {
 		out.subscribe = append(out.subscribe, requests...)
 		out.wake()

@@ -1,12 +1,20 @@
 package subscriber
 
 import (
+	"strconv"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rangefeed/rangefeed/internal/beat"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
+// longWait is the least that is counted for its store too. A fence's wait must be longer than a rest by as much.
+const longWait = 100 * time.Millisecond
+
 type metrics struct {
+	waits, longWaits             *prometheus.CounterVec
 	streams                      prometheus.Gauge
 	frames, bytes, subscriptions prometheus.Counter
 }
@@ -16,6 +24,12 @@ func newMetrics() *metrics {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &metrics{
+		waits: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "rangefeed_capture_checkpoint_wait_seconds_total", Help: "Time between checkpoints, by the step that they waited for.",
+		}, []string{"step"}),
+		longWaits: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "rangefeed_capture_checkpoint_long_wait_seconds_total", Help: "Waits of 100 ms or more between checkpoints, by their longest step and their store.",
+		}, []string{"step", "store"}),
 		streams:       prometheus.NewGauge(prometheus.GaugeOpts{Name: "rangefeed_capture_store_streams", Help: "Open streams from stores."}),
 		frames:        counter("rangefeed_capture_stream_frames_total", "Frames received from stores."),
 		bytes:         counter("rangefeed_capture_stream_change_bytes_total", "Bytes of changes received from stores, duplicates included."),
@@ -28,12 +42,21 @@ func (m *metrics) register(r prometheus.Registerer) (unregister func()) {
 	if r == nil {
 		return func() {}
 	}
-	all := []prometheus.Collector{m.streams, m.frames, m.bytes, m.subscriptions}
+	all := []prometheus.Collector{m.streams, m.frames, m.bytes, m.subscriptions, m.waits, m.longWaits}
 	r.MustRegister(all...)
 	return func() {
 		for _, c := range all {
 			r.Unregister(c)
 		}
+	}
+}
+
+func (m *metrics) countWait(w wait) {
+	for step, d := range w.steps {
+		m.waits.WithLabelValues(pb.Wait(step).Name()).Add(d.Seconds())
+	}
+	if w.took-min(w.steps[pb.Wait_WAIT_FENCE], beat.RestGap) >= longWait {
+		m.longWaits.WithLabelValues(w.longestStep().Name(), strconv.FormatUint(w.store, 10)).Add(w.took.Seconds())
 	}
 }
 

@@ -61,7 +61,7 @@ func (c *Core) Marks() []frontier.Mark { return c.frontier.Marks() }
 // Arriving says that bytes have come from a store.
 func (c *Core) Arriving(store uint64, now time.Time) {
 	if s := c.streams[store]; s != nil {
-		s.arrived = now
+		s.arrived, c.signs[store] = now, now
 	}
 }
 

@@ -41,6 +41,15 @@ func (s *State) capturesLocked() []Capture {
 	return all
 }
 
+func (s *State) upCapturesLocked() (up []*pb.CaptureState) {
+	for _, c := range s.captures {
+		if c.Up {
+			up = append(up, c.CaptureState)
+		}
+	}
+	return up
+}
+
 // Captured returns the latest checkpoint that the capture nodes which are up have for all keys between them, or 0.
 // Where a node has merely started does not count, since that rises with each restart even if nothing can be read.
 func (s *State) Captured() (captured timestamp.TS) {
@@ -76,6 +85,9 @@ func (s *State) hearCaptureLocked(from *Stream, state *pb.CaptureState, now time
 		from.capture, s.captures[address] = address, &Capture{CaptureState: state, Up: true, Reported: now, stream: from, heard: now}
 		if old == nil || !old.Up || !proto.Equal(old.Info, state.Info) {
 			s.listCapturesLocked()
+		}
+		if st := s.stores[state.MissedStore]; st != nil && st.up && s.judge.Miss(state, st.watermark.TS, s.upCapturesLocked(), now) {
+			ring(s.alarms)
 		}
 	} else if c := s.captures[from.capture]; c != nil && c.stream == from {
 		c.heard = now

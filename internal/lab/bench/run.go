@@ -214,7 +214,7 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 		n.Binary = st.cfg.PreviousBinary
 	}
 	if sc.proxied || st.cfg.RoundTrip > 0 {
-		if err := st.putProxies(); err != nil {
+		if err := st.putProxies(sc); err != nil {
 			return Target{}, err
 		}
 	}

@@ -26,6 +26,8 @@ type Scenario struct {
 	setUp      func(*stage) error // Before the run.
 	acts       []act
 	afterwards deed // Once the load has ended.
+	// tellsCaptures says that the proxies know which connections the capture nodes have made.
+	tellsCaptures bool
 	// separable says that any of the disturbances may be played without the others.
 	separable bool
 	summarize func(*stage, *summary)
@@ -222,6 +224,9 @@ func Scenarios() []Scenario {
 		}, {
 			Name: "slow-store", About: "all that is sent to one store, and its answers, are delayed by 300 ms", NeedsOwnCluster: true, proxied: true,
 			resize: func(c *Config) { c.Rate, c.Seconds = 10_000, 15 }, acts: disturbed(act{"store slow", mainWindow, (*stage).delayStore}),
+		}, {
+			Name: "unheard-store", About: "the capture nodes, and nobody else, hear nothing from one store", NeedsOwnCluster: true, proxied: true, tellsCaptures: true,
+			resize: lasting(10), acts: disturbed(act{"store unheard", mainWindow, (*stage).cutStoreFromCapture}),
 		}, {
 			Name: "stuttering-store", About: "one store freezes for 100 to 400 ms, about once a second", NeedsOwnCluster: true,
 			resize: lasting(15), acts: disturbed(act{"store stutters", mainWindow, (*stage).stutter}),

@@ -126,6 +126,9 @@ func (m *meter) addTo(u *result.Usage, families []*dto.MetricFamily) {
 		if name == cpuMetric || name == memoryMetric || f.GetType() == dto.MetricType_COUNTER && strings.HasPrefix(name, "rangefeed_") {
 			for _, sample := range f.GetMetric() {
 				now[name] += sample.GetCounter().GetValue() + sample.GetGauge().GetValue()
+				if name == result.WaitsMetric || name == result.LongWaitsMetric {
+					now[labelled(name, sample)] = sample.GetCounter().GetValue()
+				}
 			}
 		}
 	}
@@ -146,6 +149,15 @@ func (m *meter) addTo(u *result.Usage, families []*dto.MetricFamily) {
 			u.Counters[name] += rise
 		}
 	}
+}
+
+// labelled returns a metric's name and the values of a sample's labels, with spaces between them.
+func labelled(name string, sample *dto.Metric) string {
+	words := []string{name}
+	for _, label := range sample.GetLabel() {
+		words = append(words, label.GetValue())
+	}
+	return strings.Join(words, " ")
 }
 
 func scrape(ctx context.Context, web *http.Client, url string) (families []*dto.MetricFamily, err error) {

@@ -58,7 +58,7 @@ func NewRig(cfg cluster.Config) (*Rig, error) {
 		return nil, err
 	}
 	r := &Rig{Cluster: c}
-	r.network = NewNetwork(r.whoDialled)
+	r.network = NewNetwork(func(conn net.Conn) string { return WhoDialled(conn, r.Nodes()) })
 	for _, n := range c.Nodes() {
 		v := &victim{Node: n, seamFile: filepath.Join(c.Dir, n.Name+".faults")}
 		r.victims = append(r.victims, v)
@@ -90,9 +90,10 @@ func (r *Rig) Close() error {
 	return r.Cluster.Close()
 }
 
-func (r *Rig) whoDialled(conn net.Conn) string {
+// WhoDialled returns the name of the node that has made a connection, or Outside.
+func WhoDialled(conn net.Conn, among []*cluster.Node) string {
 	if socket, err := diallingSocket(conn); err == nil {
-		for _, n := range r.Nodes() {
+		for _, n := range among {
 			if holds(n.PID(), socket) {
 				return n.Name
 			}

@@ -267,7 +267,7 @@ func (c *Core) Watermark(w *pb.Watermark) {
 		return r.laggard == nil
 	})
 	c.tellLaggardsProgress()
-	bare, owed := &pb.Watermark{Ts: w.GetTs()}, c.owed()
+	bare, owed := &pb.Watermark{Ts: w.GetTs(), WaitedMicros: w.GetWaitedMicros()}, c.owed()
 	for _, s := range c.sessions {
 		if s.wantsPrevious && owed != 0 {
 			s.outbox.previous(nil, owed)

@@ -8,6 +8,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // stepPerStore keeps a capture node, which hears from all stores, to about 10,000 watermarks a second.
@@ -59,6 +60,16 @@ func (wm *watermarks) yield() {
 // awaitsFence reports whether the watermark may be held by something that only later fences can pass, such as a lock that has to age.
 func (wm *watermarks) awaitsFence() bool {
 	return wm.resolver.AnyHeld() || wm.peers.Probe.Fence < wm.clock.OwnFence
+}
+
+// Awaited returns what the watermark is waiting for. Call it after Flush.
+func (h *Host) Awaited() pb.Wait {
+	wm := h.watermarks
+	wait := wm.resolver.Awaited(wm.peers.Probe, wm.watermarkStep)
+	if wait == pb.Wait_WAIT_FENCE && wm.peers.Probe.Fence < wm.clock.OwnFence {
+		return pb.Wait_WAIT_STAMPS
+	}
+	return wait
 }
 
 // takeOverLocks follows a leader's coming by locks that it did not propose itself.

@@ -65,6 +65,17 @@ const captureRow = c => [
   count(c.changes_per_second), bytes(c.memory_bytes), bytes(c.disk_bytes),
 ];
 
+const waitSteps = ["fence", "stamps", "quorum", "lock", "stream", "leader"];
+
+function waitRow({ address, waits }) {
+  const total = Object.values(waits.seconds).reduce((sum, s) => sum + s, 0);
+  return [
+    titled(address, ""),
+    ...waitSteps.map(step => `${Math.round(100 * waits.seconds[step] / total)}%`),
+    `${duration(Math.round(1000 * waits.longest_seconds))}, for store ${waits.longest_store} (${waits.longest_step})`,
+  ];
+}
+
 const buildRow = b => [
   titled(b.release || "an earlier release", `${count(b.nodes.length)} node${b.nodes.length === 1 ? "" : "s"}`),
   b.newest_version, b.nodes.slice(0, mostStoresInFull).join(", ") + (b.nodes.length > mostStoresInFull ? " and more; see “rangefeed upgrade status”" : ""),
@@ -112,6 +123,8 @@ function draw(o) {
   drawChart($("chart"), $("chart-legend"), o.history, o.at);
   keyspace.draw(o.cells);
   drawStores(o.stores);
+  drawTable($("waits"), ["Capture node", "Next fence", "Stamps", "Quorum", "Lock", "Stream", "New leader", "Longest wait"],
+    o.captures.filter(c => c.waits).map(waitRow), "No capture node has made a checkpoint.");
   drawTable($("captures"), ["Address", "Lag", "Changes/s", "Memory", "Disk"], o.captures.map(captureRow),
     "None has reported. Start one with “rangefeed capture”.");
   drawTable($("consumers"), ["Name", "Lag", "Backlog", "Time to catch up", "Above the horizon", "Hold"], o.consumers.map(consumerRow),

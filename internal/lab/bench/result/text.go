@@ -142,6 +142,8 @@ func (r *Report) table(b *strings.Builder) {
 	}
 	row("", func(w Figures) string { return fmt.Sprintf("%s (%d-%d s)", w.Name, w.From, w.To) })
 	row("checkpoint lag, ms: p50 / p99 / max", func(w Figures) string { return w.Lag.String() })
+	row("  % of the time waited for", Figures.waitShares)
+	row("  most of the long waits, ms", Figures.longWaits)
 	row("checkpoint age, ms: max", func(w Figures) string { return w.Age.String() })
 	row("  back under 1 s after, ms", func(w Figures) string { return w.Recovery.String() })
 	row("commit latency, ms: p50 / p99 / max", func(w Figures) string { return w.Latency.String() })
