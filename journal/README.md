@@ -32,6 +32,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [cheap-steps](cheap-steps.md): six small changes for speed, each measured alone and kept as a patch.
 - [sequenced-commits](sequenced-commits.md): a commit protocol whose locks hold no watermark, its rules and model, and how blind writes share a hot key.
 - [the-default-commit-protocol](the-default-commit-protocol.md): which protocol is the default and why; sessions, `kv.Connect` and the ids of `/v1/txn`.
+- [python-and-java-writers](python-and-java-writers.md): moving both to the commit call, with timings, and the Java module's design.
 - [store-cpu](store-cpu.md): what a commit costs a store, where the tail of the lag came from, and what limits the peak.
 - [quiet-cluster](quiet-cluster.md): what an idle store did, and why less is safe.
 
