@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// MinMemory is the least that Config.Memory may be.
-	MinMemory = 128 << 20
+	// MinMemory is the least that a busy store can stay within. Its live heap is about half of that:
+	// the block cache, the recent changes and the buffers of its log.
+	MinMemory = 512 << 20
+	// programBytes is for the pages of the program itself, which Go's limit does not count.
+	programBytes = 64 << 20
 	// dataPerMemory leaves the block cache room for the indexes and filters of all levels but the last.
 	dataPerMemory = 100
 )

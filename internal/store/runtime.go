@@ -24,5 +24,5 @@ func TuneRuntime(ctx context.Context, memory int64) {
 	}
 	relaxTimers()
 	adviseHugePages(min(memory/4, maxHugeBytes))
-	node.TuneCollector(ctx, memory)
+	node.TuneCollector(ctx, memory-programBytes)
 }

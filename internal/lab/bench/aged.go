@@ -22,7 +22,7 @@ const (
 	heldPerMemory = 5
 	slowRead      = 750 * time.Microsecond
 	// minStoreMemory is the least --memory that a store takes.
-	minStoreMemory = 128 << 20
+	minStoreMemory = 512 << 20
 	trimInterval   = 250 * time.Millisecond
 	// A version takes at least versionBytes besides its key and value.
 	versionBytes = 17
@@ -65,7 +65,8 @@ func agedRows(cfg Config) workload.OldRows {
 
 func (st *stage) faultFile() string { return filepath.Join(st.cluster.Dir, "faults") }
 
-// ageStores prepares stores that have not started. Each process gets half of its store's memory, and the page cache what it leaves.
+// ageStores prepares stores that have not started. Each process gets half of its store's memory,
+// or the least that it takes. The page cache gets what it leaves.
 func (st *stage) ageStores() {
 	for _, n := range st.cluster.Stores {
 		n.Env = append(n.Env, faultseam.Env+"="+st.faultFile())

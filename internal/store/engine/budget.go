@@ -10,7 +10,7 @@ import (
 const (
 	// BaseMemory is enough for a store with little data. Most of it is for locks, Raft's logs and clients' requests.
 	BaseMemory = 1 << 30
-	// baseCacheBytes is the block cache's part of that. The cache gets half of any more.
+	// baseCacheBytes is the block cache's part of that, or of any less. The cache gets half of any more.
 	baseCacheBytes = 128 << 20
 	// memoryPerOpenFile lets a store keep all its tables open if it has a hundredth of their size in memory.
 	memoryPerOpenFile = 128 << 10
@@ -24,7 +24,7 @@ const (
 // shards for each core, or four in all if they would be under 4 MiB, and has no option for that.
 func cacheBytes(memory int64, cores int) int64 {
 	const shardsPerCore, minShardBytes = 4, 4 << 20
-	share := min(memory/2, baseCacheBytes) + max(memory-BaseMemory, 0)/2
+	share := baseCacheBytes + max(memory-BaseMemory, 0)/2
 	shards := int64(shardsPerCore * cores)
 	if share/shards >= 2*change.MaxValueBytes {
 		return share
