@@ -83,7 +83,7 @@ func (b *Budget) Gentle(ctx context.Context, step func()) error {
 	b.charge(began, advance)
 	<-b.turnstile
 
-	excess := work(step) - advance
+	excess := Work(step) - advance
 	b.charge(began, excess)
 	b.usual.Store(int64(advance + excess/4))
 	return nil
@@ -107,7 +107,7 @@ func (b *Budget) charge(began time.Time, worked time.Duration) {
 
 func (b *Budget) metered(lane func()) {
 	began := time.Now()
-	b.charge(began, work(lane))
+	b.charge(began, Work(lane))
 }
 
 // Together runs part of a gentle step on several goroutines, so that they wait for the disk at the same time.

@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// work runs f, and returns its time on a core.
-func work(f func()) time.Duration {
+// Work runs f, and returns its time on a core.
+func Work(f func()) time.Duration {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	before := coreTime()

@@ -4,8 +4,8 @@ package scan
 
 import "time"
 
-// work runs f, and takes all of its time for time on a core.
-func work(f func()) time.Duration {
+// Work runs f, and takes all of its time for time on a core.
+func Work(f func()) time.Duration {
 	began := time.Now()
 	f()
 	return time.Since(began)
