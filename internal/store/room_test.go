@@ -60,20 +60,30 @@ func TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted(t *testing.T) {
 	for i, c := range []struct {
 		name   string
 		counts replica.Counts
+		// The store had room when it deleted, and the host no longer knows where that was.
+		hadRoom bool
 	}{
-		{"what was deleted before the start", replica.Counts{}},
-		{"a replica that has been moved away", replica.Counts{Destroyed: 1}},
-		{"a little garbage", replica.Counts{Destroyed: 1, GarbageBytes: deleted * rowBytes}},
+		{"what was deleted before the start", replica.Counts{}, true},
+		{"a replica that has been moved away", replica.Counts{Destroyed: 1}, false},
+		{"a little garbage", replica.Counts{Destroyed: 1, GarbageBytes: deleted * rowBytes}, false},
+		{"garbage from before it was full again", replica.Counts{Destroyed: 1, GarbageBytes: 2 * deleted * rowBytes}, true},
 	} {
-		files.free.Store(512 << 20)
 		before := disk.TableBytes()
 		for row := range deleted {
 			disk.Delete(key(i*deleted + row))
 		}
 		disk.Sync()()
 		space.takeWaste = func(uint64) []engine.Bounds {
+			if c.hadRoom {
+				return nil
+			}
 			return []engine.Bounds{{Lower: key(i * deleted), Upper: key((i + 1) * deleted)}}
 		}
+		if c.hadRoom {
+			files.free.Store(50 << 30)
+			space.giveBackSpace(t.Context(), c.counts)
+		}
+		files.free.Store(512 << 20)
 		if space.giveBackSpace(t.Context(), c.counts); disk.TableBytes() > before-deleted*rowBytes/2 {
 			t.Errorf("%s still takes its space", c.name)
 		}

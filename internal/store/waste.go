@@ -22,25 +22,31 @@ type reclaimer struct {
 	// takeWaste is [replica.Host.TakeWaste].
 	takeWaste func(share uint64) []engine.Bounds
 
-	taken   replica.Counts // As of the last takeWaste.
-	pending []engine.Bounds
+	// These two are as of the last takeWaste.
+	taken      replica.Counts
+	takenShare uint64
+	pending    []engine.Bounds
+	// wasFull says that everything has been compacted since room was last ample.
 	wasFull bool
 }
 
 func (rc *reclaimer) giveBackSpace(ctx context.Context, now replica.Counts) {
 	room, share := rc.disk.Room(), uint64(garbageShare)
-	if room == engine.Short {
+	switch room {
+	case engine.Ample:
+		rc.wasFull = false
+	case engine.Short:
 		share = shortGarbageShare
-	}
-	if room == engine.Full {
+	case engine.Full:
 		share = math.MaxUint64
 		// It takes no values until it has room. Nobody knows where keys were deleted before this start, or were left to later writes.
 		rc.wasFull = rc.wasFull || rc.disk.Compact(ctx)
 	}
 	enough := max(minCompactedBytes, min(rc.disk.TableBytes()/share, ampleCompactedBytes))
 	due := now.GarbageBytes-rc.taken.GarbageBytes > enough || room != engine.Ample && now.Destroyed != rc.taken.Destroyed
-	if due && len(rc.pending) == 0 {
-		rc.pending, rc.taken = rc.takeWaste(share), now
+	// With less room, garbage is worth compacting that was not before.
+	if (due || share > max(rc.takenShare, garbageShare)) && len(rc.pending) == 0 {
+		rc.pending, rc.taken, rc.takenShare = rc.takeWaste(share), now, share
 	}
 	if len(rc.pending) > 0 && rc.disk.CompactWithin(ctx, rc.pending...) {
 		rc.pending = nil

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 )
@@ -47,5 +49,25 @@ func TestOnlyTheRangesThatHaveShrunkAreCompacted(t *testing.T) {
 	c.run(time.Second)
 	if got, want := n.host.TakeWaste(3), boundsOf(n.replica("z").desc.Span()); !reflect.DeepEqual(got, want) || n.host.TakeWaste(3) != nil {
 		t.Errorf("got %v, want %v once", got, want)
+	}
+}
+
+func TestAFullStoreIsToldOfTheLeastGarbageAndOfAReplicaThatHasLeft(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 4)
+	c.split("m")
+	for i := range 40 {
+		c.put(fmt.Sprint("a", i%39))
+	}
+	c.lead("z", 1)
+	c.put("z")
+	c.run(time.Second)
+	n := c.nodes[3]
+	want := slices.Concat(boundsOf(n.replica("a").desc.Span()), boundsOf(n.replica("z").desc.Span()))
+	n.collect(c.now())
+	c.move("z", 3, 4)
+	c.until("the replica has left", func() bool { return n.host.counts.Destroyed > 0 })
+	if got := n.host.TakeWaste(math.MaxUint64); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
