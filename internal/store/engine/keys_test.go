@@ -46,6 +46,8 @@ func TestASearchForOneKeyReadsABlockOnlyInTheLevelThatHasIt(t *testing.T) {
 func TestAnIteratorThatMovesFromKeyToKeySeesWhatTheModelDoes(t *testing.T) {
 	const rows = 1500
 	e, model, random := open(t, vfs.NewMem()), NewMemory(), rand.New(rand.NewPCG(1, 2))
+	e.cfg.Sizes.StagedInMemoryBytes = 1
+	collectors := e.opts.BlockPropertyCollectors
 	for round := range 8 {
 		for range 1000 {
 			row, kind := random.IntN(rows), random.IntN(300)
@@ -66,6 +68,18 @@ func TestAnIteratorThatMovesFromKeyToKeySeesWhatTheModelDoes(t *testing.T) {
 		if check(t, e.DB().Flush()); round == 3 {
 			e.Compact(t.Context())
 		}
+		// Every other ingested table has no filters, like those of older builds. Pebble has its own copy of the options.
+		e.opts.BlockPropertyCollectors = collectors[:1+round%2]
+		first := random.IntN(rows)
+		for _, to := range []Engine{e, model} { // This cuts a piece out of the tables that it overlaps.
+			stage := to.NewStage(Bounds{Lower: versionKey(first, 0), Upper: versionKey(first+200, 0)})
+			for row := first; row < first+200; row += 2 {
+				check(t, stage.Set(versionKey(row, 2), make([]byte, 300)))
+			}
+			check(t, stage.Finish())
+			to.Install(stage, []Pair{{[]byte{MetaPrefix}, nil}})
+		}
+		e.DB()
 		got, want := e.Iter(Prefixed(VersionPrefix)), model.Iter(Prefixed(VersionPrefix))
 		for i, row := 0, 0; i < 5000; i++ {
 			row = (rows + row + []int{-30, -2, -1, 0, 1, 1, 2, 31}[random.IntN(8)]) % rows
@@ -86,5 +100,8 @@ func TestAnIteratorThatMovesFromKeyToKeySeesWhatTheModelDoes(t *testing.T) {
 			}
 		}
 		check(t, got.Close())
+	}
+	if e.DB().Metrics().NumVirtual() == 0 {
+		t.Error("no table has been cut, so that is not tested")
 	}
 }

@@ -86,7 +86,7 @@ func (q *quietStore) live(d time.Duration) {
 	}
 }
 
-// insert measures a request that reads the engine on the loop, just after the Raft log was truncated.
+// insert measures a request that reads the engine, with its lookup, just after the Raft log was truncated.
 func (q *quietStore) insert() (took time.Duration, allocatedBytes uint64) {
 	c := q.rig
 	key, start := fmt.Sprint("load/new/", q.seconds), c.now()
@@ -95,13 +95,20 @@ func (q *quietStore) insert() (took time.Duration, allocatedBytes uint64) {
 	})
 	q.host.storage.saveAll()
 	q.pebble.DB() // Or the read would set off a burst of earlier writes, whose allocations would count as its own.
+	disk := q.stickDisk()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	began := time.Now()
 	q.submit(prewrite)
 	q.host.Flush()
+	if len(disk.held) != 1 {
+		c.Fatalf("the insert has made %d lookups", len(disk.held))
+	}
+	disk.held[0]()
+	q.host.Flush()
 	took = time.Since(began)
 	runtime.ReadMemStats(&after)
+	q.host.env = q.node
 	c.settle()
 	(&client{rig: c, start: start}).commit(key, c.now())
 	deleter := c.client() // Or the other stores, whose disks are in memory, would grow.
