@@ -14,7 +14,8 @@ Nothing was saved, so a restart began at the first key. Once a third of a store'
   or at the old pace if it is under 16 MiB or its disk is short of room.
 - **Save the progress** in the replica's record, when a sweep ends. It travels with snapshots. A record of an older build has none, and gets one whole sweep.
 - **Compact only ranges that have shrunk** by a third. Bytes written afterwards count against that, since writes make Pebble compact by itself.
-  A store that finds its disk full still compacts everything, once in the life of its process, because nothing records where earlier deletions lie.
+  A store that finds its disk full still compacts everything, because nothing records where earlier deletions lie.
+  At first it did so only once in a process, so a disk that filled a second time kept its garbage. It now does so again if room has been ample in between.
 - **Measure a split's parts first,** before any further sweep of a large range, and save the result at once.
 
 Dropping garbage inside compactions would cost no reads at all, but Pebble has no compaction filter.
@@ -24,5 +25,33 @@ Dropping garbage inside compactions would cost no reads at all, but Pebble has n
 One run of `aged --held 1.1GB --only previous,collecting --duration 250s` had three cores, which it used up, and left the stores no page cache at all.
 While collecting, a store wrote 9.6 bytes and read 18.5 for each one replicated, against 7.0 and 6.8 before. The p99 lag rose from 100 to 402 ms.
 It freed only 0.04 bytes for each, where about 0.5 became garbage. By arithmetic, the first sweeps fell due only in the last minute, so this run does not tell whether they keep up.
-If they do not, the first suspect is that the sweeper rests for four times as long as it has worked, and counts waiting for the disk as work.
+
+## Whole cycles
+
+Smaller stores have shorter cycles. Their sweeps kept up, but cost far more than our limits of 13 bytes written and 15 read. We made three changes.
+
+- **The sweeper rests only for its time on a core.** It used to rest four times as long as it had waited for the disk. By arithmetic a pass over 675 GB could then take five days,
+  and now one. We had guessed that this held small stores back too, but the first row below shows that it did not.
+- **Pebble no longer compacts for the density of deletions.** A sweep's deletions fill their own tables, and Pebble rewrote up to forty times their size to push them down.
+  In the second row, that was 2,446 MB of the 4,342 that one store's compactions wrote. The price is that scans step over collected versions for longer.
+- **Readahead stops at 256 KiB.** The machines' own was 8 MiB, and we infer that much of it was dropped unread. Bench drops the page cache four times a second, which is harsher than a kernel is.
+
+Each row is **a single run** of `aged --only collecting`. The figures are bytes for each one replicated.
+
+| `--held`, rate and seconds | Cores | Changes | Written | Read | Freed | Lag p99, ms |
+|---|---|---|---|---|---|---|
+| 400MB, 2,000, 200 | 4, shared | None, and a block cache of half the size | 18.4 | 37.8 | 0.58 | 65 |
+| 900MB, 2,500, 420 | 32, shared with the last row | The first | 16.9 | 36.3 | 0.63 | 93 |
+| 400MB, 2,000, 200 | 4, shared | All three | 9.8 | 14.2 | 0.65 | 53 |
+| 2.7GB, 5,000, about 360 | 32, shared | All three | 7 to 15 | 4 to 17 | 0, rising to 1.1 | |
+
+The first three histories were clean. The last run was cut short in its first pass, and its figures are one store's, by the minute.
+The last two rows also had Pebble's compactions for reads turned off. The product leaves those on, since the second row had none.
+
+What each change gains by itself is not known, nor what the shorter readahead costs snapshots and rebuilds. The runs that were to show that failed while loading, or were cut short.
 A whole cycle at the default size takes about ten minutes, so it needs `--only collecting --duration 30m`.
+
+## Memory
+
+With `--memory 256MiB` a store took 400 to 475 MiB. Its block cache and its recent changes can alone take 192 MiB, Go's collector needs half as much again as the live heap,
+and the program's own 50 MiB were not counted. A store now refuses less than 512 MiB, and gives Go 64 MiB less than the flag. With 512 MiB, the second and third rows took at most 473.
