@@ -179,11 +179,12 @@ func (t *Tracker) end(p *part) {
 	}
 }
 
-// TakeEndings gives run the commands that end parts, in the order of their stamps. Each must get its result in the end.
-func (t *Tracker) TakeEndings(run func(c txn.Command, done func(reply any, err error))) {
+// TakeEndings gives run the commands that end parts, with their present ranges, in the order of their stamps.
+// Each must get its result in the end.
+func (t *Tracker) TakeEndings(run func(rangeID uint64, c txn.Command, done func(reply any, err error))) {
 	for _, p := range t.due {
 		if t.stillLeads(p) {
-			run(txn.Conclude(p.anchor), func(reply any, err error) { t.ended(p, reply, err) })
+			run(p.anchor.Holder().Range(), txn.Conclude(p.anchor), func(reply any, err error) { t.ended(p, reply, err) })
 		}
 	}
 	clear(t.due)

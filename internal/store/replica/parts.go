@@ -35,8 +35,8 @@ func (h *Host) CloseSession(link sequence.Link) { h.parts.Close(link) }
 
 // concludeParts queues the commit or rollback of each part whose outcome has become known.
 func (sch *scheduler) concludeParts() {
-	sch.parts.TakeEndings(func(c txn.Command, done func(any, error)) {
-		sch.enqueue(&Request{Command: c, Done: done, class: admission.Feed, counted: true})
+	sch.parts.TakeEndings(func(rangeID uint64, c txn.Command, done func(any, error)) {
+		sch.enqueue(&Request{Command: c, Done: done, class: admission.Feed, counted: true, likelyRange: rangeID})
 	})
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -235,7 +236,10 @@ func (sch *scheduler) prewriteBelow(r *replica, read *txn.Command) (id latch.ID,
 // route returns the replica that req names or, failing that, the leader that now
 // has its keys and can say what became of the range.
 func (sch *scheduler) route(req *Request) *replica {
-	r := sch.replicas.byID[req.Range]
+	r := sch.replicas.byID[cmp.Or(req.Range, req.likelyRange)]
+	if req.Range == 0 && r != nil && r.desc != nil && !r.desc.Span().Contains(req.Command.Keys[0]) {
+		r = nil
+	}
 	if (r == nil || r.desc == nil) && len(req.Command.Keys) > 0 {
 		if r = sch.replicas.holding(req.Command.Keys[0]); r != nil && req.Range != 0 && !r.serving() {
 			return nil
