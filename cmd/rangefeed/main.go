@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"syscall"
@@ -33,6 +34,7 @@ func main() {
 	// Go would exit with 2 on a panic or a fatal error, which a sink's supervisor takes for bad
 	// usage and never restarts. This way the process ends by SIGABRT. A node undoes it.
 	debug.SetTraceback("crash")
+	runtime.MemProfileRate *= 8 // At the usual rate, sampling for heap profiles takes over 1% of a store's loop.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	os.Exit(Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
