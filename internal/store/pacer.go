@@ -7,14 +7,14 @@ import (
 
 const (
 	// The budget, as the share of a second that each thing sent uses up.
-	frameCost = 150 * time.Microsecond
-	syncCost  = 400 * time.Microsecond
+	frameCost = 180 * time.Microsecond
+	syncCost  = 480 * time.Microsecond
 	// burstCredit is the most that a quiet store saves up, and maxRest the most
 	// that a busy one waits between turns.
 	burstCredit = 3 * time.Millisecond
 	maxRest     = 3 * time.Millisecond
-	// A store with up to fewCores has a budget so many times smaller.
-	fewCores, fewCoresThrift = 2, 3
+	// A store with up to fewCores has a budget so many times smaller, and may rest for longer.
+	fewCores, fewCoresThrift, fewCoresMaxRest = 2, 2.5, 9 * time.Millisecond
 )
 
 // A pacer spaces the loop's turns once they send more than a budget allows.
@@ -23,26 +23,30 @@ const (
 // fifty, and a loop that never waits makes mostly the first kind. A quiet store
 // stays within its budget, and so never waits.
 type pacer struct {
-	thrift int64         // A factor.
+	thrift  float64 // A factor.
+	maxRest time.Duration
+	sleep   func(time.Duration)
+
 	spent  time.Duration // In this turn.
 	paidAt time.Time     // When all that has been spent is paid for.
 }
 
 func newPacer() pacer {
 	if runtime.GOMAXPROCS(0) <= fewCores {
-		return pacer{thrift: fewCoresThrift}
+		// A nap keeps a core from the other goroutines for a while, so here a sync could wait behind it.
+		return pacer{thrift: fewCoresThrift, maxRest: fewCoresMaxRest, sleep: time.Sleep}
 	}
-	return pacer{thrift: 1}
+	return pacer{thrift: 1, maxRest: maxRest, sleep: nap}
 }
 
-func (p *pacer) spend(cost time.Duration) { p.spent += time.Duration(p.thrift) * cost }
+func (p *pacer) spend(cost time.Duration) { p.spent += time.Duration(p.thrift * float64(cost)) }
 
 // endTurn returns how long to rest, which is negative while the store is within its budget, and whether the turn has sent anything.
 func (p *pacer) endTurn(now time.Time) (owed time.Duration, sent bool) {
 	if p.spent == 0 {
 		return 0, false
 	}
-	owed = min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, time.Duration(p.thrift)*maxRest)
+	owed = min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, p.maxRest)
 	p.paidAt, p.spent = now.Add(owed), 0
 	return owed, true
 }

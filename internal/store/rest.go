@@ -22,7 +22,7 @@ func (s *store) rest() {
 	if owed > 0 {
 		s.restedAt = now
 		s.receiver.Mute()
-		time.Sleep(owed)
+		s.pacer.sleep(owed)
 	} else if !sent || now.Sub(s.restedAt) > maxUnrested {
 		s.receiver.Unmute()
 	}

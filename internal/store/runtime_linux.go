@@ -32,3 +32,7 @@ func adviseHugePages(bytes int64) {
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
 }
+
+// nap sleeps in the kernel. Go's timers would wake one thread only to have it wake the caller's.
+// A signal may end the nap early, which does no harm. See journal/peak.md.
+func nap(d time.Duration) { _ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(d))), nil) }

@@ -2,6 +2,10 @@
 
 package store
 
+import "time"
+
 func relaxTimers() {}
 
 func adviseHugePages(int64) {}
+
+func nap(d time.Duration) { time.Sleep(d) }
