@@ -31,7 +31,7 @@ Reading the code, trying the HTTP calls with bad input and every role, and looki
 - Three stalled uploads held up another caller's `GET /v1/kv` for 14 s. Small requests now have room of their own, but large ones still wait for each other.
 - A body with a byte order mark was refused.
 
-**A flood of blind writes starves every other writer of its keys.** Transactions that had read, and two-phase ones, committed next to nothing for the 8 to 13 s of each flood. [That limit](../docs/sequenced-commits.md#other-requests-that-meet-a-part) remains.
+**A flood of blind writes starved every other writer of its keys.** Transactions that had read, and two-phase ones, committed next to nothing for the 8 to 13 s of each flood. They have since been [given turns](bugs/blind-writes-starved-other-writers.md).
 
 Power loss, old disks, wrong clocks, network delay and large clusters were not tried, and neither were faults under TLS. The machine was crowded, so promise 12's time was not judged.
 

@@ -38,6 +38,7 @@ type scheduler struct {
 
 	queue      *admission.Queue[*Request]
 	latches    latch.Table[*Request]
+	claims     map[latch.ID]claim // Nil until needed.
 	readers    [admission.Classes]readers
 	waiting    set          // Has requests parked.
 	confirming set          // Has requests parked until its leader is confirmed.
@@ -124,6 +125,7 @@ func (sch *scheduler) tick(elapsed time.Duration) {
 	sch.queue.Tick(now, sch.storage.syncTime())
 	sch.refuseLateLookups()
 	sch.latches.Expire(now, sch.enqueue)
+	sch.expireClaims()
 	sch.hotKeys.Tick(now)
 	sch.idleKeys.Tick(now)
 }
@@ -165,8 +167,9 @@ func (sch *scheduler) run(req *Request) {
 		sch.awaitLatch(req, nextFence)
 	default:
 		if id, held := sch.latchInTheWay(r, &req.Command); held {
+			sch.claimSharedKeys(r, &req.Command)
 			sch.awaitLatch(req, id)
-		} else {
+		} else if !sch.awaitClaim(req) {
 			sch.evaluate(r, req)
 		}
 	}
@@ -296,6 +299,9 @@ func (sch *scheduler) evaluate(r *replica, req *Request) {
 		req.counted = true
 		l.load.add(req.Command.Keys)
 	}
+	if out.Wait != nil || out.Lost != nil {
+		sch.claimSharedKeys(r, &req.Command)
+	}
 	switch {
 	case errors.Is(out.Err, txn.ErrForgotten), errors.Is(out.Err, txn.ErrCommittedApart), errors.Is(out.Err, txn.ErrInDoubt):
 		req.Done(nil, out.Err)
@@ -388,6 +394,7 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 		return
 	}
 	sch.proposed = grown
+	sch.serveClaims(r, e)
 	req.evaluated, req.leader, req.index, req.fence = out, l, l.proposed, sch.clock.HighestFence
 	if e.Commits() {
 		req.fence = e.LockedAt()

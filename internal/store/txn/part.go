@@ -54,6 +54,9 @@ func (p *Part) Name(owner Owner) sequence.Part {
 	return name
 }
 
+// Alone reports whether the part is its transaction's only one.
+func (p *Part) Alone() bool { return p.count == 1 }
+
 // IsPart reports whether a prewrite is a part.
 func IsPart(req *kvrpcpb.PrewriteRequest) bool { return req.MaxCommitTs == sequence.Marker }
 
@@ -227,7 +230,7 @@ func (r *Range) mayShare(first *lock, start timestamp.TS) bool {
 // it is dropped. Its client then sends it again with a later start, which may.
 func (r *Range) queue(p *Part, locks []*lock) Outcome {
 	// A transaction of one part holds no lock while it waits, so nobody can be waiting for it.
-	if h := locks[0].holder; p.count == 1 && !r.Impatient && (h.Sequenced() || r.Now < h.since+maxLockWait) {
+	if h := locks[0].holder; p.Alone() && !r.Impatient && (h.Sequenced() || r.Now < h.since+maxLockWait) {
 		return waitFor(locks[0], maxLockWait/2)
 	}
 	out := r.contend(p.req, locks)
