@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
@@ -75,11 +76,23 @@ func (s *Session) newWriter(ctx context.Context, generator int, how Writing) (*w
 		}
 		return s.writerOn(newStock(db), generator, how), nil
 	}
-	db, err := lean.Open(ctx, lean.Config{Control: s.target.Control, TLS: s.tls(), Linger: how.Linger, Patience: retryPatience, Commit: how.Commit})
+	db, err := s.target.openLean(ctx, how)
 	if err != nil {
 		return nil, err
 	}
 	return s.writerOn(db, generator, how), nil
+}
+
+func (t Target) openLean(ctx context.Context, how Writing) (*lean.Client, error) {
+	cfg := lean.Config{Control: t.Control, Linger: how.Linger, Patience: retryPatience, Commit: how.Commit}
+	dir, err := certs.Open(t.Certs)
+	if err != nil {
+		return nil, err
+	}
+	if dir != nil {
+		cfg.TLS = dir.ClientConfig()
+	}
+	return lean.Open(ctx, cfg)
 }
 
 func (s *Session) writerOn(db driver, generator int, how Writing) *writer {
@@ -158,8 +171,14 @@ func (s *Session) Generate(ctx context.Context, index int, how Writing) error {
 	if err != nil {
 		return err
 	}
+	return w.generateAll(ctx)
+}
+
+// generateAll offers the writer's share of the whole run, and finishes.
+func (w *writer) generateAll(ctx context.Context) error {
+	s := w.session
 	defer w.finish(ctx)
-	w.generate(ctx, workload.NewSource(s.plan.Traffic, s.seed(), index, s.plan.Generators), result.Window{To: s.plan.Seconds})
+	w.generate(ctx, workload.NewSource(s.plan.Traffic, s.seed(), w.record.Generator, s.plan.Generators), result.Window{To: s.plan.Seconds})
 	return ctx.Err()
 }
 

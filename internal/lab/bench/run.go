@@ -76,6 +76,7 @@ type stage struct {
 	cluster       *cluster.Cluster // Nil for an existing one.
 	network       *fault.Network   // Nil unless the scenario asks for proxies.
 	consumers     []Consumer
+	clients       []driver        // One for each generator, unless they use the stock client.
 	windows       []result.Window // One for each act.
 	oldRows       []oldCommit
 	unlimited     error // Why the memory of aged stores could not be limited.
@@ -141,6 +142,15 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 			}
 		}
 		where += fmt.Sprintf(", with %.1f GB of old rows on each store", float64(cfg.HeldBytes)/1e9)
+	}
+	// A client reads the whole directory and dials every store, which in a large cluster outlasts the warm-up.
+	for !cfg.Stock && len(st.clients) < plan.Generators {
+		db, err := target.openLean(preparing, cfg.Writing)
+		if err != nil {
+			return nil, err
+		}
+		defer db.Close()
+		st.clients = append(st.clients, db)
 	}
 	if st.Session, err = Join(ctx, target, plan); err != nil {
 		return nil, err
@@ -281,7 +291,12 @@ func (st *stage) play(ctx context.Context, sc Scenario, progress io.Writer) erro
 	all.Go(func() error {
 		writers, writing := errgroup.WithContext(reading)
 		for i := range st.plan.Generators {
-			writers.Go(func() error { return st.Generate(writing, i, st.cfg.Writing) })
+			writers.Go(func() error {
+				if st.clients == nil {
+					return st.Generate(writing, i, st.cfg.Writing)
+				}
+				return st.writerOn(st.clients[i], i, st.cfg.Writing).generateAll(writing)
+			})
 		}
 		for i := range st.surgeGenerators() {
 			writers.Go(func() error { return st.generateSurges(writing, i) })
