@@ -54,3 +54,24 @@ Three more things kept a large cluster from resting.
 - The light pace stopped slowing at 50 stores. It now slows again above 200, and is 200 ms at 400 stores.
 
 The limit of 128 moves was shared by all scatters, so one request whose ranges were slow to copy held up every other. Each request now has its own.
+
+## At size, on 32 cores
+
+These are single runs. The first two lost about 3% of their time to the host, and the changes above were measured only together.
+
+| 100 stores, 37,500 ranges, 8,000 commits/s | Lag p50 / p99, ms | Commit p99, ms | Waited most for, % |
+|---|---|---|---|
+| Two-phase, before | 190 / 306 | 478 | lock 84, stream 16 |
+| Sequenced, before | 70 / 205 | 212 | stream 38, lock 25, stamps 21 |
+| Sequenced, after | 60 / 167 | 142 | fence 44, stream 23, stamps 19 |
+
+The aim was 150. The stores take 24 cores, or 3 ms for each commit, and send 15 frames for each. A store has too little traffic for any one peer to share a frame between commits.
+
+**400 stores still need about 30 s for each 10,000 ranges,** so our guess that hurried beats were the cause was wrong. The stores take 24 cores, over half of that in the kernel.
+Nearly every move joins stores that have never met, and each store gained about ten connections a second.
+With chunks of 16 ranges in place of 4, all 150,000 ranges took 140 s. We did not keep that, since it puts [a hot run of keys](scale.md) on a quarter as many copysets.
+The next thing to try is to send each relay's chunks to the same copysets every time, so that connections are reused.
+
+That run then committed nothing for 20 s, while the stores were mostly idle and `bench` was busy. Its 16 generators loaded the directory and dialled the stores only after the clock had started. They now do so before.
+**That was not enough.** With only 3,000 ranges, 400 stores then carried about 60 sequenced commits a second of the 2,000 offered, on a machine that lost an eighth of its time to the host.
+We have not found why, and have tried neither two-phase commits nor the earlier two series of fences at that size.
