@@ -34,6 +34,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [the-default-commit-protocol](the-default-commit-protocol.md): which protocol is the default and why; sessions, `kv.Connect` and the ids of `/v1/txn`.
 - [python-and-java-writers](python-and-java-writers.md): moving both to the commit call, with timings, and the Java module's design.
 - [store-cpu](store-cpu.md): what a commit costs a store, where the tail of the lag came from, and what limits the peak.
+- [peak](peak.md): what sequenced commits cost, what limits their peak, and what is known of the fall in an overload.
+- [tracing-the-tail](tracing-the-tail.md): what each checkpoint waited for, a store that capture misses, and what keeps a large cluster busy.
 - [quiet-cluster](quiet-cluster.md): what an idle store did, and why less is safe.
 
 ## Control
