@@ -30,9 +30,9 @@ test-some-seeds:
 	go test -timeout 30m ./internal/lab/sim -seeds $(call per-core,2000) -pebble-seeds $(call per-core,200) \
 		-churn-seeds $(call per-core,200) -swap-seeds $(call per-core,100) -plaintext-seeds $(call per-core,250)
 
-# The race detector needs cgo, and so a C compiler.
+# The race detector needs cgo, and so a C compiler. The engine takes by far the longest, so it starts first.
 test-race:
-	@CGO_ENABLED=1 go test -race -timeout 60m $(IN_PROCESS)
+	@CGO_ENABLED=1 go test -race -timeout 60m ./internal/store/engine $(IN_PROCESS)
 
 test:
 	go test -timeout 30m ./...
