@@ -81,3 +81,15 @@ A target of 30 ms is the next thing to try. It [gained nothing with two phases](
 1. Time the product for 60 s at the reference load and at 50,000, three times each.
 2. Try that target, and read the overload's `timeline` in `bench --json`.
 3. 300 µs and 80,000 a second need fewer entries for each commit, or a second loop. The loop's profile is flat.
+
+## Whole minutes on the final build
+
+Runs of five seconds had suggested about 500 µs a commit, and that 50,000 a second were carried. Three runs of 60 s on `f7fe3e34`, on 32 cores, bore out neither.
+
+| | Stores' µs a commit | Committed a second | Lag p99, ms | Commit p99, ms |
+|---|---|---|---|---|
+| The reference load | 554, 567, 572 | All | 11.9, 10.7, 9.8 | 24, 25, 21 |
+| `ee6a5eae`, in turn with it | 763, 764, 753 | All | 155, 79, 80 | 118, 61, 60 |
+| 50,000 a second offered | 402, 346, 371 | 40,958, 48,634, 44,237 | 57, 50, 46 | 10,388, 7,738, 9,844 |
+
+`ee6a5eae` costs about 725 µs on a faster host, so this one was some 5% slow. At 50,000 a second the median commit took 74 to 115 ms and the tail took seconds, so judge the peak only by whole minutes.

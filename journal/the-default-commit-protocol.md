@@ -12,7 +12,7 @@ the default only if they won on p99 in calm, through faults and in overloads.
 - From send to checkpoint they win in calm, on 100 stores and in an overload. **Through faults that time is a tie,** since an election sets it in both protocols.
 - **They lose** on commit p99 in a storm of leader transfers (about 330 ms against 103), and slightly with a silent store.
   They take 10% more of the stores' CPU at the reference load, 60% more with 12 ms round trips and a light load, and a core more in control.
-- **Not measured:** 400 stores, TLS, and faults on a quiet machine. The prototype's worst results were through faults on 400 stores, so that run could still reverse this.
+- **Not measured:** 400 stores on separate machines. The prototype's worst results were through faults on 400 stores, so that run could still reverse this.
 
 Times are in ms. Each is the median of three alternating runs, with the range in brackets, on 32 cores and on disk. Every history was clean.
 The first two-phase run lost 30 core-seconds to its host, and gave the worst figures of its column. All runs are from before the stores shared their fences.
@@ -55,6 +55,21 @@ Faults ran on four cores of a busy machine, with four stores in memory and 800 t
 | `rack-loss` | 3 | 162 (160–174) | 131 (104–148) | 345 (342–392) | 366 (307–409) |
 
 The oracle's failover is the weakest case: sequenced commits won one series and lost two. Its figures mostly follow how long the checkpoint stood, which was 420 to 760 ms.
+
+### Faults on 32 cores
+
+The default was switched on the thin evidence above, so we then repeated the faults at the reference load, on 32 quiet cores and on disk. The protocols alternated three times on `f7fe3e34`, and every history was clean.
+The command was `rangefeed bench --commit PROTOCOL --scenario SCENARIO`, with `--duration 1s` for the rack. Each fault's figures are of its first ten seconds.
+
+| | Lag p99, two-phase | Sequenced | Send to checkpoint p99, two-phase | Sequenced |
+|---|---|---|---|---|
+| Calm, before `silent-store` | 28, 26, 28 | 7, 8, 7 | 50, 47, 48 | 22, 23, 23 |
+| `silent-oracle` | 162, 178, 192 | 31, 167, 133 | 625, 619, 676 | 500, 584, 592 |
+| `silent-store` | 214, 215, 227 | 234, 195, 182 | 325, 305, 318 | 330, 298, 289 |
+| `rack-loss` | 230, 224, 235 | 245, 217, 212 | 524, 577, 534 | 438, 457, 473 |
+| The rack returns | 155, 55, 54 | 16, 16, 20 | 259, 98, 87 | 49, 44, 58 |
+
+Sequenced commits have the lower median in every row, so the default stands. For a silent store or rack the lags overlap, and are best read as a tie. The whole machine used a fifth more CPU with them.
 
 ## Sessions
 
