@@ -93,3 +93,12 @@ Runs of five seconds had suggested about 500 µs a commit, and that 50,000 a sec
 | 50,000 a second offered | 402, 346, 371 | 40,958, 48,634, 44,237 | 57, 50, 46 | 10,388, 7,738, 9,844 |
 
 `ee6a5eae` costs about 725 µs on a faster host, so this one was some 5% slow. At 50,000 a second the median commit took 74 to 115 ms and the tail took seconds, so judge the peak only by whole minutes.
+
+These are single runs of the same build, on 32 cores, with clean histories.
+
+| Flags of `rangefeed bench` | Result |
+|---|---|
+| `--tls --duration 30s` | Lag p99 42 ms, commit p99 55, and 645 µs a commit. That is far from plaintext's. No plaintext run was made beside it, so the host may account for some |
+| `--stores 6 --ranges 100 --rate 1000 --round-trip 12ms --duration 30s` | Lag p99 16 ms, and 66 from send to checkpoint at the median |
+| `--scenario hot-key --only blind-writes --rate 1000 --stores 6 --ranges 60 --hot-rate 600 --round-trip 12ms --duration 20s` | 595 commits a second on one key, of 597 begun |
+| `--stock --rate 5000 --duration 15s` | Lag p99 57 ms and commit p99 26, against 60 and 39 for `ee6a5eae` |

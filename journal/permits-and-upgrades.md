@@ -35,3 +35,8 @@ That took the checkpoint's greatest age from 626, 672 and 831 ms to 249, 361 and
 
 The kubelet has no client certificate. We considered a second port, which every deployment would have to configure. Instead a TLS handshake for HTTP may now end without a certificate.
 Such a connection reaches neither server: the node reads one request of at most 4 KiB, answers it, and closes. gRPC's handshake still fails without a certificate.
+
+## At the reference load
+
+These are single runs of `f7fe3e34` on 32 cores, with clean histories. In `rolling-upgrade` from the previous cluster version, the checkpoint was at most 231 ms old, and no commit timed out or lost its answer.
+In `crash-beside-dead` it was at most 1.47 s old.
