@@ -36,13 +36,13 @@ func (h *Host) Rest() time.Duration {
 		return 0
 	}
 	until := h.peers.RestUntil()
-	h.restUntil = max(h.restUntil, until)
+	h.upkeep.restUntil = max(h.upkeep.restUntil, until)
 	return max(until-h.clock.Now, 0)
 }
 
 // passRest advances the clock by the part of a long tick that Rest has allowed, and returns what remains. Only that can be late.
 func (h *Host) passRest(elapsed time.Duration) time.Duration {
-	rested := max(min(elapsed-TickInterval, h.restUntil-h.clock.Now), 0)
-	h.clock.Now, h.restUntil = h.clock.Now+rested, 0
+	rested := max(min(elapsed-TickInterval, h.upkeep.restUntil-h.clock.Now), 0)
+	h.clock.Now, h.upkeep.restUntil = h.clock.Now+rested, 0
 	return elapsed - rested
 }
