@@ -48,6 +48,13 @@ func dumpFiles(t testing.TB, dir string) (all string) {
 	return all
 }
 
+// awaitNextSecond keeps later commits out of the period in which a sink has begun, which is partial and never closed.
+func (l lab) awaitNextSecond(t testing.TB) {
+	for began := l.now(t).Time().Unix(); l.now(t).Time().Unix() == began; {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
 func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 	t.Parallel()
 	l := startLab(t)
@@ -118,6 +125,7 @@ func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 			put("joins", "draft", `"SECRET"`)
 			put("SECRET", "draft", "0")
 			sync()
+			l.awaitNextSecond(t)
 			put("stays", "open", "6")
 			put("leaves", "draft", `"SECRET"`)
 			put("joins", "open", "300")
@@ -159,6 +167,7 @@ func TestAKeyOfNoTableIsBilledOnceItHasOneThatWithholds(t *testing.T) {
 	}
 	const stops = `, stops: {pattern: "load/{id}/stop/{n}", keep: [value.city]}`
 	run("").exits(0, "")
+	l.awaitNextSecond(t)
 	l.commit(t, "load/1/stop/1", `{"city":"Reno","phone":"SECRET"}`)
 	run("").exits(1, "add a table whose pattern it matches")
 	run(stops).exits(0, "")
