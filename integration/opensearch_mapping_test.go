@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -155,18 +156,55 @@ func TestOpenSearchTakesAFieldThatChangesItsKind(t *testing.T) {
 	o.expectCounts(t, "mixed", map[string]int{"value.n:>9007199254740992": 1, "value.due:soon": 1, "value.due:>2027-01-03": 1})
 }
 
-func TestOpenSearchComparesQuotedNumbersAfterWordsOrRefusesThem(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "In OpenSearch, a range misses numbers in quotes if their field began with words", "finds 0 documents in blank") {
-		return
+// Each set of values is sent in every order, each time to a field of its own.
+func everyOrderOfArrival(t *testing.T, o openSearchSystem) {
+	h := takeOver(t, o.destination(t, "orders"), "only")
+	for i, c := range []struct {
+		name   string
+		values []string
+		finds  map[string]int // It is nil if no type compares all the values, so that one must be refused.
+	}{
+		{"kg", []string{`""`, `"10"`, `8`}, map[string]int{">9": 1, "<9": 1, "10": 1}},
+		{"unitPrice", []string{`"09.50"`, `"1e2"`}, map[string]int{">20": 1, "9.5": 1}},
+		{"note", []string{`"12"`, `"call Ann"`}, map[string]int{"12": 1, "Ann": 1}},
+		{"answer", []string{`"10"`, `""`, `"yes"`}, map[string]int{"10": 1, "yes": 1, "[1 TO 2]": 1}},
+		{"kg", []string{`"n/a"`, `"10"`}, nil},
+		{"answer", []string{`"yes"`, `10`}, nil},
+		{"due", []string{`"soon"`, `"2027-02-01T10:00:00Z"`}, nil},
+	} {
+		for j, values := range permutations(c.values) {
+			parent, want := fmt.Sprintf("case%d_%d", i, j), map[string]int{}
+			var changes []client.Change
+			for k, value := range values {
+				changes = append(changes, put(10, fmt.Sprint(parent, "/", k), fmt.Sprintf(`{%q:{%q:%s}}`, parent, c.name, value)))
+			}
+			err := h.apply(10, changes...)
+			if c.finds == nil {
+				if !strings.Contains(fmt.Sprint(err), "PUT /orders-storage/_mapping") {
+					t.Errorf("%s as %s gives %v, want a refusal with a way forward", values, c.name, err)
+				}
+				h = takeOver(t, o.destination(t, "orders"), parent)
+				continue
+			}
+			must(t, err)
+			for query, count := range c.finds {
+				want["value."+parent+"."+c.name+":"+query] = count
+			}
+			o.expectCounts(t, "orders", want)
+		}
 	}
-	o := startOpenSearch(t)
-	h := takeOver(t, o.destination(t, "blank"), "only")
-	must(t, h.apply(10, put(10, "a", `{"kg":""}`)))
-	if err := h.apply(20, put(20, "b", `{"kg":"10"}`)); !strings.Contains(fmt.Sprint(err), "value.kg is a text") {
-		must(t, err)
-		o.expectCounts(t, "blank", map[string]int{"value.kg:>9": 1})
+}
+
+func permutations(values []string) (all [][]string) {
+	if len(values) == 0 {
+		return [][]string{nil}
 	}
+	for i, last := range values {
+		for _, others := range permutations(slices.Concat(values[:i], values[i+1:])) {
+			all = append(all, append(others, last))
+		}
+	}
+	return all
 }
 
 func largeIDAfterASmallOne(t *testing.T, o openSearchSystem) {

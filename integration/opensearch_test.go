@@ -263,6 +263,7 @@ func TestOpenSearch(t *testing.T) {
 		"UsersTemplateChoosesTypesFirst":                    usersTemplate,
 		"FirstLargeIntegerOfAFieldIsNeverRounded":           firstLargeIntegers,
 		"LargeIDFollowsASmallOne":                           largeIDAfterASmallOne,
+		"NoAnswerDependsOnTheOrderOfArrival":                everyOrderOfArrival,
 		"NumbersInQuotesAreComparedAsNumbers":               numbersInQuotes,
 		"PartsOfAnAddressTakeWordsAndNumbers":               addresses,
 		"MixedKindsAreRefusedUntilTheAdviceIsFollowed":      mixedKinds,

@@ -50,4 +50,26 @@ The cost is that the sink parses each value twice more, and that two mixes which
 Addresses have both mixes and are no quantities, so under names such as `postcode` and `house_no` a field that begins with a string takes anything.
 Strings of digits are still taken after words, and a range compares their spellings. To refuse them would stop a sink at any text that happens to be a number.
 
+## A string's kind does not depend on the order
+
+That rule let the first string decide what all later ones meant. After `"10"`, the search `kg:>9` found the row, but after `""` and then `"10"` it found nothing, in silence. And an `answer` of `"12"` made a field of numbers, so the next answer, `"yes"`, stopped a sink that ee6a5eae kept running.
+
+For a field with both words and numerals there are only three outcomes: ranges compare spellings, searches for words fail, or the sink stops. We reasoned about these ways out, and ran only the last:
+
+| Option | Why not |
+|---|---|
+| Make it a field of numbers that ignores words, and have OpenSearch refuse a search for words | A query string is lenient while the default field is `*`, so it finds nothing and gives no error. Any other default field either fails a search for a bare word at the first field of numbers, or leaves fields out |
+| Analyse numerals into terms that sort rightly | A `range` query does not analyse its bounds |
+| One index for each kind, behind the alias | It would miss nothing, but a key would move between indexes, and external versions protect a key only within one |
+| Refuse every numeral after words | Never silent, but any free text that says `12` stops the sink |
+| Every string is text | The same in every order, but `amount:>20` misses `"100.25"`, and money is commonly in quotes |
+| **The name decides whether a string of digits is a number** | Chosen |
+
+Under the name of a quantity a numeral is a number, and `""` is null. Words there make text with a stricter mark, so a mix is refused in either order, and a field that only ever has `"12 kg"` is not.
+Under any other name strings of digits and words are text in every order, as they are in JSON and were in ee6a5eae, and never stop the sink.
+Dates had the same fault, since `due:>=2027-02-01` missed a date that followed `"soon"`. That mix is now refused in both orders, where it was in one.
+
+The costs are that a quantity in quotes under a name that we do not know compares by spelling until the user gives it a type, and that under such a name a bare `10` after `"9"` is refused.
+An old index with amounts in quotes does not stop the upgrade: all its strings are text, whatever their order, and nearly every index of invoices has some.
+
 **Tests.** The stories in `integration/opensearch_mapping_test.go`.

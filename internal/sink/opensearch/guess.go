@@ -2,15 +2,18 @@ package opensearch
 
 import (
 	"context"
+	"maps"
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// This file chooses the type of a new field of a value, from the field's name and from what its first content spells.
+// This file chooses the type of a new field of a value, from the field's name and the kind of its first content.
+// Whether a string of digits counts as a number depends on the name alone, and so never on which string came first.
 
 // These match a field's path, both here and in OpenSearch's dynamic templates.
 const (
@@ -21,68 +24,107 @@ const (
 		`code|version|address|street|room|model|account|number|` + codeNames + `)s?)`
 	// An id has no fraction, and may need all 64 bits.
 	idPaths = `value.*([._-](?i:id|key|ref|parent|hash|seq|sequence|offset|nanos|ns)|[a-z0-9](Id|ID|Key|Ref|Hash|Seq|Nanos))s?`
+	// A quantity is a number even if it is in quotes. Its name ends with one of these words, and is not that of a label or an id.
+	quantityWords = `amount|amt|price|cost|total|subtotal|sum|balance|fee|fare|tax|discount|salary|revenue|profit|budget|cent|usd|eur|gbp|` +
+		`n|count|quantity|qty|score|percent|percentage|pct|ratio|average|avg|age|population|mag|magnitude|temp|temperature|` +
+		`weight|mass|kg|lb|gram|ton|tonne|distance|mile|mileage|km|cm|mm|length|width|height|depth|volume|liter|litre|gallon|kwh|speed|mph|` +
+		`duration|latency|minutes|seconds|ms|lat|latitude|lon|lng|longitude|altitude|elevation`
 )
 
 var (
 	isLabel = regexp.MustCompile("^" + labelPaths + "$").MatchString
 	isCode  = regexp.MustCompile(`^(?i:value\..*(` + codeNames + `)s?)$`).MatchString
 	isID    = regexp.MustCompile("^" + idPaths + "$").MatchString
-	// spellsNumber leaves out exponents and leading zeros, which are more often parts of codes.
-	spellsNumber = regexp.MustCompile(`^-?(0|[1-9][0-9]{0,40})(\.[0-9]{1,40})?$`).MatchString
-	hasBlankName = regexp.MustCompile(`\.\s*(\.|$)`).MatchString
+
+	wordStart       = regexp.MustCompile(`([a-z])([A-Z])`)
+	hasQuantityWord = regexp.MustCompile(`(?i)[^a-z](` + quantityWords + `)s?[0-9]*$|[^a-z](amount|price|cost|total|num)[_ -](per[_ -][a-z]+|due|paid|net|gross)$`).MatchString
+	spellsNumber    = regexp.MustCompile(`^\s*[+-]?([0-9]{1,80}\.?[0-9]{0,80}|\.[0-9]{1,80})([eE][+-]?[0-9]{1,2})?\s*$`).MatchString
+	// These are the dates that OpenSearch detects.
+	isISODate     = regexp.MustCompile(`^\d{4}-\d\d-\d\d(T([01]\d|2[0-3])(:[0-5]\d(:[0-5]\d([.,]\d{1,9})?)?(Z|[+-](0\d|1[0-4])(:?[0-5]\d)?)?)?)?$`).MatchString
+	isSlashedDate = regexp.MustCompile(`^\d{4}/\d\d/\d\d( ([01]\d|2[0-3]):[0-5]\d:[0-5]\d)?$`).MatchString
+	hasBlankName  = regexp.MustCompile(`\.\s*(\.|$)`).MatchString
 )
 
-// fieldForNumber returns the definition of a new field whose first content is this number, or nil if the user's mapping decides.
-func (m mapping) fieldForNumber(path, number string, quoted bool) object {
-	n, err := strconv.ParseInt(number, 10, 64) // It is at a limit if it is too large.
-	isWhole := !strings.ContainsAny(number, ".eE")
-	isLarge := isWhole && (n < -maxExactInteger || n > maxExactInteger)
-	kind := "double"
-	if quoted && !m.DetectsNumbers {
-		kind = "string"
-	} else if isWhole {
-		kind = "long"
+func isQuantity(path string) bool {
+	return hasQuantityWord(wordStart.ReplaceAllString(path, "${1}_$2")) && !isLabel(path) && !isID(path)
+}
+
+// isDate reports whether this string would make a field of dates, if it were the first at its path.
+func (m mapping) isDate(path, text string) bool {
+	if len(text) < len(time.DateOnly) || text[4] != '-' && text[4] != '/' || !isISODate(text) && !isSlashedDate(text) {
+		return false
 	}
-	switch {
-	case m.userMaps(path, kind), kind == "string" && m.DateFormats != nil, hasBlankName(path):
+	_, err := time.Parse(time.DateOnly, strings.ReplaceAll(text[:len(time.DateOnly)], "/", "-"))
+	return err == nil && (m.DetectsDates == nil || *m.DetectsDates) && m.DateFormats == nil && !isLabel(path) && !isID(path)
+}
+
+// fieldForNumber returns the definition of a new field whose first content is this bare number, or nil if the user's mapping decides.
+func (m mapping) fieldForNumber(path, number string) object {
+	kind := "long"
+	if strings.ContainsAny(number, ".eE") {
+		kind = "double"
+	}
+	switch n, err := strconv.ParseInt(number, 10, 64); {
+	case m.userMaps(path, kind):
 		return nil
-	case kind == "string" && isCode(path):
-		return fieldMapping(tables.Type{Kind: tables.TextKind})
-	case kind == "string" && (isLarge || isID(path) || isLabel(path)):
-		return marked("text")
-	case err == nil && (isLarge || isID(path)):
+	case err == nil && (n < -maxExactInteger || n > maxExactInteger || isID(path)):
 		return marked("long")
-	case kind == "string": // It keeps the keyword that every other field of strings has.
-		definition := marked("text")
-		definition["type"] = "double"
-		return definition
 	}
 	return marked("double")
 }
 
-// newNumberFields returns a definition for each field that a change would create with a number, bare or in quotes.
-func (w *writer) newNumberFields(c client.Change) map[string]object {
+// fieldForString returns the definition of a new field whose first content is this string, or nil if the user's mapping decides.
+func (m mapping) fieldForString(path, text string) object {
+	isDate, isNumber := m.isDate(path, text), spellsNumber(text)
+	switch {
+	case isNumber && m.DetectsNumbers:
+		return m.fieldForNumber(path, text)
+	case isDate && m.userMaps(path, "date"):
+		return nil
+	case isDate && isISODate(text):
+		return object{"type": "date"}
+	case isDate:
+		return object{"type": "date", "format": "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"}
+	case m.userMaps(path, "string"), m.DateFormats != nil:
+		return nil
+	case isQuantity(path):
+		definition := marked("text")
+		if isNumber || text == "" { // A double takes "" for null. It keeps the keyword that every other field of strings has.
+			definition["type"] = "double"
+		} else {
+			definition["meta"] = wordsMark
+		}
+		return definition
+	case isCode(path), !isNumber && (isLabel(path) || isID(path)):
+		return fieldMapping(tables.Type{Kind: tables.TextKind})
+	}
+	return marked("text")
+}
+
+// newFields returns a definition for each field that a change would create.
+func (w *writer) newFields(c client.Change) map[string]object {
 	t := w.d.set.Lookup(c.Key)
 	m, fields := w.encoder.mappings[t.Name], map[string]object{}
 	eachScalar(t, c.Value, func(path, text string, quoted bool) {
-		if _, seen := fields[path]; seen || !m.wouldGuess(path) {
+		if _, seen := fields[path]; seen || !m.wouldGuess(path) || hasBlankName(path) {
 			return
 		}
-		if fields[path] = nil; !quoted || spellsNumber(text) {
-			fields[path] = m.fieldForNumber(path, text, quoted)
+		if quoted {
+			fields[path] = m.fieldForString(path, text)
+		} else {
+			fields[path] = m.fieldForNumber(path, text)
 		}
 	})
-	for path, definition := range fields {
-		if definition == nil {
-			delete(fields, path)
-		}
-	}
+	maps.DeleteFunc(fields, func(path string, definition object) bool {
+		// A pipeline may turn a string into something else, so there the dynamic templates make the fields of plain text.
+		return definition == nil || definition["type"] == "text" && w.indexes[t.Name].hasPipeline && !isQuantity(path)
+	})
 	return fields
 }
 
-// mapNumbers maps those fields before the change is checked against them. Otherwise a document that races with it could
+// mapFields maps those fields before the change is checked against them. Otherwise a document that races with it could
 // give one another type after the check has passed. If a field has a type already, the writer learns that.
-func (w *writer) mapNumbers(ctx context.Context, c client.Change, fields map[string]object) error {
+func (w *writer) mapFields(ctx context.Context, c client.Change, fields map[string]object) error {
 	t := w.d.set.Lookup(c.Key)
 	if _, misfit := t.Row(nil, c.Key, c.Value, c.Delete); len(fields) == 0 || misfit != nil {
 		return nil //nolint:nilerr // A misfit is refused when it is encoded, and must fix no type.

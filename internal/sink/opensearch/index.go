@@ -64,7 +64,8 @@ type indexState struct {
 	markers []shardMarker
 	setBack bool // Whether Open has found that a shard has lost its marker.
 	// mayReroute says that it has an ingest pipeline, and other shards to which that could send a document.
-	mayReroute bool
+	mayReroute  bool
+	hasPipeline bool
 }
 
 // continues reports whether the index has all that it had.
@@ -90,8 +91,9 @@ func (d *Destination) identify(ctx context.Context, t *tables.Table) (state inde
 	}
 	state.identity = settings["index.uuid"] + "/" + settings["index.history.uuid"]
 	for _, name := range []string{"index.default_pipeline", "index.final_pipeline"} {
-		state.mayReroute = state.mayReroute || count > 1 && settings[name] != "" && settings[name] != "_none"
+		state.hasPipeline = state.hasPipeline || settings[name] != "" && settings[name] != "_none"
 	}
+	state.mayReroute = state.hasPipeline && count > 1
 	state.shards, err = d.readShards(ctx, t, count)
 	return state, err
 }

@@ -22,6 +22,9 @@ import (
 // exactMark is that mark. It is in the field's "meta", where a user can take it off.
 var exactMark = map[string]string{"rangefeed": "exact"}
 
+// wordsMark is the mark of a quantity that began with words. It is text, and so takes no number, even in quotes.
+var wordsMark = map[string]string{"rangefeed": "exact", "takes": "words"}
+
 // marked returns the definition of a marked field.
 func marked(kind string) object {
 	definition := object{"type": kind}
@@ -62,6 +65,8 @@ type mapping struct {
 	// With either of these, OpenSearch may take a string of digits for something other than text.
 	DetectsNumbers bool     `json:"numeric_detection"`
 	DateFormats    []string `json:"dynamic_date_formats"`
+
+	DetectsDates *bool `json:"date_detection"` // It does unless this says otherwise.
 
 	// inValue has "value" and each field below it, by its path.
 	inValue map[string]field
@@ -176,7 +181,7 @@ func (d *Destination) updateMapping(ctx context.Context, t *tables.Table, update
 func (d *Destination) addFields(ctx context.Context, t *tables.Table, fields map[string]object) (mapping, error) {
 	for tried := 0; ; tried = len(fields) {
 		m, err := d.readMapping(ctx, t)
-		maps.DeleteFunc(fields, func(path string, _ object) bool { return !m.wouldGuess(path) })
+		maps.DeleteFunc(fields, func(path string, definition object) bool { return definition == nil || !m.wouldGuess(path) })
 		if err != nil || len(fields) == 0 || len(fields) == tried {
 			return m, err
 		}

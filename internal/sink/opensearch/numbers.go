@@ -67,19 +67,21 @@ func (f field) rounds(number string) bool {
 	return exact != "" && exact != tables.Shortest(indexed)
 }
 
-// holds reports whether searches of the field compare a number or a string rightly. Text would compare a number by its spelling.
+// holds reports whether searches of a field compare a number or a string rightly. Text would compare a number or a date by its spelling.
 // OpenSearch itself refuses words in a field of numbers or dates.
-func (f field) holds(text string, quoted bool) bool {
-	if f.Type == "text" {
-		return quoted
+func (m mapping) holds(path, text string, quoted bool) bool {
+	f := m.inValue[path]
+	if f.Type != "text" {
+		return !f.rounds(text)
 	}
-	return !f.rounds(text)
+	isNumber := !quoted || f.Meta["takes"] == wordsMark["takes"] && spellsNumber(text)
+	return !isNumber && !m.isDate(path, text)
 }
 
 // findRounded adds to rounded an example for each marked field that cannot hold a number of this change.
 func (m mapping) findRounded(t *tables.Table, c client.Change, rounded map[string]string) {
 	eachScalar(t, c.Value, func(path, number string, quoted bool) {
-		if f := m.inValue[path]; f.isMarked() && rounded[path] == "" && !f.holds(number, quoted) {
+		if f := m.inValue[path]; f.isMarked() && rounded[path] == "" && !m.holds(path, number, quoted) {
 			rounded[path] = fmt.Sprintf("%s is a %s, which cannot hold the %.40s of key %q", path, f.Type, number, c.Key)
 		}
 	})
@@ -104,7 +106,7 @@ func (m mapping) roundingError(t *tables.Table, rounded map[string]string) error
 	}
 	update, _ := json.Marshal(m.define(unmarked))
 	return fmt.Errorf("searches of the index %s would be wrong, since %s; load a new index under another --name, with an index template that gives each such field "+
-		"the type that you search it by, or accept that its numbers are rounded, or in text compared by their spelling, with PUT %s/_mapping %s",
+		"the type that you search it by, or accept that its numbers are rounded, or that text compares numbers and dates by their spelling, with PUT %s/_mapping %s",
 		t.Index, strings.Join(slices.Sorted(maps.Values(rounded)), ", and "), storage(t), update)
 }
 

@@ -117,14 +117,14 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	first := 0
 	for i, c := range changes {
-		fields := w.newNumberFields(c)
+		fields := w.newFields(c)
 		if len(fields) == 0 && !mayHaveSlowNumeral(c.Value) {
 			continue
 		}
 		if err := w.enqueue(changes[first:i], (*encoder).appendAction); err != nil {
 			return err
 		}
-		if err := w.mapNumbers(ctx, c, fields); err != nil {
+		if err := w.mapFields(ctx, c, fields); err != nil {
 			return err
 		}
 		refusal, err := w.checkNumerals(ctx, c)
