@@ -74,3 +74,25 @@ func TestFlushesOfMiddlingValuesDoNotAddFilesForEver(t *testing.T) {
 		t.Errorf("there are %d files of values", files)
 	}
 }
+
+// An ingestion cuts a table, and Pebble then takes values for garbage that are all live.
+func TestAnIdleEngineDoesNotRewriteAFileOfValuesForEver(t *testing.T) {
+	e := open(t, vfs.NewMem())
+	for i := range 2000 {
+		e.Set(fmt.Appendf([]byte{LockPrefix}, "%04d", i), make([]byte, minSeparateValueBytes/2))
+	}
+	for i := range 10 {
+		e.Set(fmt.Appendf(nil, "w%d", i), make([]byte, minSeparateValueBytes))
+	}
+	e.Commit()
+	check(t, e.DB().Flush())
+	installTables(t, e, Prefixed(LockPrefix), nil)
+	for ; ; time.Sleep(time.Millisecond) {
+		switch m := e.DB().Metrics().Compact; {
+		case m.BlobFileRewriteCount > 3:
+			t.Fatalf("the file has been rewritten %d times", m.BlobFileRewriteCount)
+		case m.BlobFileRewriteCount > 0 && m.NumInProgress == 0 && e.garbageRatio() == 1:
+			return
+		}
+	}
+}
