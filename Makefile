@@ -2,7 +2,7 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo quick test-in-process test-some-seeds test-race test test-integration test-asleep test-awake test-tutorial test-heavy test-overload fuzz mutants compare lint proto
+.PHONY: build demo quick test-in-process test-some-seeds test-race test test-integration test-asleep test-awake test-faults test-outside-then-heavy test-more-seeds test-tutorial test-heavy test-overload fuzz mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -30,9 +30,9 @@ test-some-seeds:
 	go test -timeout 30m ./internal/lab/sim -seeds $(call per-core,2000) -pebble-seeds $(call per-core,200) \
 		-churn-seeds $(call per-core,200) -swap-seeds $(call per-core,100) -plaintext-seeds $(call per-core,250)
 
-# The race detector needs cgo, and so a C compiler. The engine takes by far the longest, so it starts first.
+# The race detector needs cgo, and so a C compiler. The packages that take longest start first.
 test-race:
-	@CGO_ENABLED=1 go test -race -timeout 60m ./internal/store/engine $(IN_PROCESS)
+	@CGO_ENABLED=1 go test -race -timeout 60m $(addprefix ./internal/store/,engine replica push) $(IN_PROCESS)
 
 test:
 	go test -timeout 30m ./...
@@ -48,16 +48,27 @@ test-integration:
 test-asleep:
 	go test -tags integration -timeout 45m -run '$(SLEEPER)' ./internal/lab/hostile
 
+# The fault runs take their time however many cores they have, so they run beside all the rest.
 test-awake:
-	go test -tags integration -timeout 45m ./integration/...
-	$(MAKE) -k -j2 test-heavy test-tutorial
+	$(MAKE) -k -j4 test-faults test-outside-then-heavy
+
+test-faults:
+	go test -tags integration -timeout 45m ./integration/faults
+
+# The outside systems fill the cores, and some heavy tests judge time.
+test-outside-then-heavy:
+	go test -tags integration -timeout 45m $$(go list -tags integration ./integration/... | grep -v '/faults$$'); \
+		outside=$$?; $(MAKE) -k test-heavy test-more-seeds test-tutorial && exit $$outside
 
 test-tutorial:
 	go test -tags integration -run Tutorial ./docs
 
 test-heavy:
-	go test -timeout 30m ./internal/lab/sim -run '^TestOddSeedsInPlaintext$$' -seed 251 -plaintext-seeds 750 # make test has the first 250.
 	integration/heavy.sh '$(SLEEPER)'
+
+# "make test" has the first 250. The simulation has a clock of its own, so it can give way to other tests.
+test-more-seeds:
+	nice go test -timeout 30m ./internal/lab/sim -run '^TestOddSeedsInPlaintext$$' -seed 251 -plaintext-seeds 750
 
 # It needs the cores to itself.
 test-overload:

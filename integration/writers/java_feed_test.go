@@ -26,7 +26,7 @@ type follower struct {
 }
 
 func newFollower(t *testing.T) follower {
-	return follower{t, outside.Drive(t, outside.Java("tikv", quickStart, "Follow"), patience)}
+	return follower{t, outside.Drive(t, outside.Java("tikv", "Follow"), patience)}
 }
 
 func (f follower) must(words ...any) string {

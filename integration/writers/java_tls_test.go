@@ -32,7 +32,7 @@ func TestTheJavaExampleWritesAndReadsWithCertificates(t *testing.T) {
 		{"5", writer, consumer, "load/5 booked\n", 0},
 	} {
 		var out bytes.Buffer
-		cmd := outside.Java("java", quickStart, "Bookings", c.ControlAddrs()[0], c.CaptureAddrs()[0], run.load, run.writer, run.consumer)
+		cmd := outside.Java("java", "Bookings", c.ControlAddrs()[0], c.CaptureAddrs()[0], run.load, run.writer, run.consumer)
 		cmd.Stdout, cmd.Stderr = &out, &out
 		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		must(t, cmd.Start())

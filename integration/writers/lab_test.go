@@ -26,9 +26,6 @@ import (
 // patience bounds each wait.
 const patience = 2 * time.Minute
 
-// quickStart spares the CPU of Java's optimizing compiler.
-const quickStart = "-XX:TieredStopAtLevel=1"
-
 func must(t testing.TB, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {
@@ -107,7 +104,7 @@ func (l lab) writers(giveUpSeconds int) map[string]writer {
 	control := strings.Join(l.ControlAddrs(), ",")
 	return map[string]writer{
 		"python": l.drive(exec.Command(outside.Fetched("python", "bin", "python"), outside.Root("integration", "python", "calls.py"), "ours", control), giveUpSeconds),
-		"java":   l.drive(outside.Java("tikv", quickStart, "Calls", "sessionless", control), giveUpSeconds),
+		"java":   l.drive(outside.Java("tikv", "Calls", "sessionless", control), giveUpSeconds),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -191,6 +193,9 @@ func (t target) mustLevelOff() {
 }
 
 func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
+	const coresEach = 16
+	var attacks errgroup.Group
+	attacks.SetLimit(max(runtime.NumCPU()/coresEach, 1))
 	nothing := func(target) {}
 	for _, c := range []struct {
 		name    string
@@ -250,13 +255,17 @@ func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
 			hangUp()
 			tg.mustServe()
 		}
-		// The limits bear only on requests that take or end locks, or meet them.
-		if regexp.MustCompile("lock|prewrite|rollback").MatchString(c.name) {
-			atBothLimits(t, c.name, test)
-		} else {
-			t.Run(c.name, func(t *testing.T) { test(t, startTarget(t)) })
-		}
+		attacks.Go(func() error {
+			// The limits bear only on requests that take or end locks, or meet them.
+			if regexp.MustCompile("lock|prewrite|rollback").MatchString(c.name) {
+				atBothLimits(t, c.name, test)
+			} else {
+				t.Run(c.name, func(t *testing.T) { test(t, startTarget(t)) })
+			}
+			return nil
+		})
 	}
+	check(t, attacks.Wait())
 }
 
 // A lock with a short key costs its client a few bytes, and each replica hundreds.

@@ -16,7 +16,7 @@ import (
 )
 
 func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
-	onTwoCores(t, TestPromisesHoldUnderOverlappingFaults)
+	onTwoCores(t, 0, TestPromisesHoldUnderOverlappingFaults)
 }
 
 // This is the writer that the small runs leave out.
@@ -24,7 +24,7 @@ func TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores(t *testing.T) {
 	if knownbug.Expected(t, "On crowded cores the largest transactions hold the checkpoint too long", "no-writer-holds is broken") {
 		return
 	}
-	onTwoCores(t, func(t *testing.T) {
+	onTwoCores(t, 1, func(t *testing.T) {
 		cfg := small(t, 1)
 		cfg.Duration, cfg.Faults, cfg.Hostile = time.Second, nil, []string{"largest"}
 		v, err := Run(t.Context(), cfg)
@@ -35,17 +35,21 @@ func TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores(t *testing.T) {
 	})
 }
 
-func onTwoCores(t *testing.T, test func(*testing.T)) {
+// onTwoCores is given another pair by each test, since the tests may run side by side in processes of their own.
+func onTwoCores(t *testing.T, pair int, test func(*testing.T)) {
 	clustertest.Binary(t)
 	var all, two unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
 		t.Fatal(err)
 	}
-	for core := 0; two.Count() < min(2, all.Count()); core++ {
+	var cores []int
+	for core := 0; len(cores) < all.Count(); core++ {
 		if all.IsSet(core) {
-			two.Set(core)
+			cores = append(cores, core)
 		}
 	}
+	two.Set(cores[2*pair%len(cores)])
+	two.Set(cores[(2*pair+1)%len(cores)])
 	confine(t, &two)
 	defer confine(t, &all)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))

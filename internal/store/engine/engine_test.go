@@ -103,6 +103,7 @@ func walk(seed uint64, r Reader, b Bounds) (stops []string) {
 }
 
 func TestPebbleReadsAsItsTwinInMemoryDoes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		d, disk, twin := dice{rand.New(rand.NewPCG(seed, 0))}, open(t, vfs.NewMem()), NewMemory()
 		diskView, twinView := disk.View(), twin.View()

@@ -99,6 +99,7 @@ func failAt(t *testing.T, n int32, lasting bool) (reached bool) {
 }
 
 func TestAFailureOfAnyWriteIsFatalAndLosesNothingSynced(t *testing.T) {
+	t.Parallel()
 	for _, lasting := range []bool{true, false} {
 		n := int32(1)
 		for failAt(t, n, lasting) {

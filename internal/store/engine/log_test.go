@@ -48,90 +48,100 @@ func installTables(t *testing.T, e Engine, b Bounds, value []byte) {
 }
 
 func TestAPowerCutAtAnyCallKeepsAPrefixOfTheGroupsAndOfTheJournal(t *testing.T) {
+	t.Parallel()
+	var reused atomic.Bool
+	t.Cleanup(func() {
+		if !reused.Load() {
+			t.Error("no file of the log was reused, so too little is tested")
+		}
+	})
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			cutAtEachCall(t, seed, &reused)
+		})
+	}
+}
+
+func cutAtEachCall(t *testing.T, seed uint64, reused *atomic.Bool) {
 	type cut struct {
 		fs     *crashfs.FS
 		synced int
 	}
-	var total, reused int
-	for seed := range uint64(4) {
-		var (
-			mu     sync.Mutex
-			cuts   []cut
-			synced atomic.Int64
-		)
-		disk, tearing := crashfs.New(), rand.New(rand.NewPCG(seed, 1))
-		e, err := withSmallFiles(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				mu.Lock()
-				defer mu.Unlock()
-				if op.Kind == errorfs.OpReuseForWrite {
-					reused++
-				}
-				acknowledged := int(synced.Load())
-				cuts = append(cuts, cut{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: tearing.IntN(3) * 50, RNG: tearing}), acknowledged})
+	var (
+		mu     sync.Mutex
+		cuts   []cut
+		synced atomic.Int64
+	)
+	disk, tearing := crashfs.New(), rand.New(rand.NewPCG(seed, 1))
+	e, err := withSmallFiles(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			if op.Kind == errorfs.OpReuseForWrite {
+				reused.Store(true)
 			}
-			return nil
-		})))
-		check(t, err)
-		mu.Lock()
-		cuts = nil // Pebble's own creation is not atomic. A store starts afresh from what a cut leaves of it.
-		mu.Unlock()
-		d, twin := dice{rand.New(rand.NewPCG(seed, 0))}, NewMemory()
-		states := []string{state(t, twin)}
-		for n := range uint64(120) {
-			record, op := bytes.Repeat(fmt.Append(nil, n), d.IntN(2000)), d.IntN(20)
-			for range d.IntN(4) {
-				d.write(e, twin)
+			acknowledged := int(synced.Load())
+			cuts = append(cuts, cut{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: tearing.IntN(3) * 50, RNG: tearing}), acknowledged})
+		}
+		return nil
+	})))
+	check(t, err)
+	mu.Lock()
+	cuts = nil // Pebble's own creation is not atomic. A store starts afresh from what a cut leaves of it.
+	mu.Unlock()
+	d, twin := dice{rand.New(rand.NewPCG(seed, 0))}, NewMemory()
+	states := []string{state(t, twin)}
+	for n := range uint64(120) {
+		record, op := bytes.Repeat(fmt.Append(nil, n), d.IntN(2000)), d.IntN(20)
+		for range d.IntN(4) {
+			d.write(e, twin)
+		}
+		for _, e := range []Engine{e, twin} {
+			if op%4 == 0 {
+				e.Truncate()
 			}
-			for _, e := range []Engine{e, twin} {
-				if op%4 == 0 {
-					e.Truncate()
-				}
-				if op%3 != 0 {
-					e.Append(n, record)
-				}
-				e.Commit()
+			if op%3 != 0 {
+				e.Append(n, record)
 			}
-			states = append(states, state(t, twin))
-			switch op := d.IntN(20); {
-			case op < 6:
-				e.Sync()()
-				synced.Store(int64(len(states) - 1))
-			case op < 9:
+			e.Commit()
+		}
+		states = append(states, state(t, twin))
+		switch op := d.IntN(20); {
+		case op < 6:
+			e.Sync()()
+			synced.Store(int64(len(states) - 1))
+		case op < 9:
+			check(t, e.DB().Flush())
+		case op == 9 && seed%2 == 1:
+			e.Compact(t.Context())
+		case op == 10 || op == 11:
+			if op == 11 { // With nothing to flush, the ingestion alone must wait for the log.
 				check(t, e.DB().Flush())
-			case op == 9 && seed%2 == 1:
-				e.Compact(t.Context())
-			case op == 10 || op == 11:
-				if op == 11 { // With nothing to flush, the ingestion alone must wait for the log.
-					check(t, e.DB().Flush())
-				}
-				b := Bounds{Lower: []byte{VersionPrefix, byte(d.IntN(4))}, Upper: []byte{VersionPrefix, 5}}
-				installTables(t, e, b, fmt.Append(nil, n))
-				installTables(t, twin, b, fmt.Append(nil, n))
-				states = append(states, state(t, twin))
 			}
+			b := Bounds{Lower: []byte{VersionPrefix, byte(d.IntN(4))}, Upper: []byte{VersionPrefix, 5}}
+			installTables(t, e, b, fmt.Append(nil, n))
+			installTables(t, twin, b, fmt.Append(nil, n))
+			states = append(states, state(t, twin))
 		}
-		check(t, e.Close())
-		for i, c := range cuts {
-			first, fs := "", c.fs
-			for start := range 2 { // What one start has found, the next must find too.
-				after, err := withSmallFiles(fs)
-				if err != nil {
-					t.Fatalf("seed %d, call %d, start %d: %v", seed, i, start, err)
-				}
-				found := state(t, after)
-				if !slices.Contains(states[c.synced:], found) || start == 1 && found != first {
-					t.Fatalf("seed %d, call %d, start %d: %d groups were synced, and the engine is as after %d", seed, i, start, c.synced, slices.Index(states, found))
-				}
-				first, fs = found, fs.CrashClone(vfs.CrashCloneCfg{})
-				check(t, after.Close())
+	}
+	check(t, e.Close())
+	for i, c := range cuts {
+		first, fs := "", c.fs
+		for start := range 2 { // What one start has found, the next must find too.
+			after, err := withSmallFiles(fs)
+			if err != nil {
+				t.Fatalf("seed %d, call %d, start %d: %v", seed, i, start, err)
 			}
+			found := state(t, after)
+			if !slices.Contains(states[c.synced:], found) || start == 1 && found != first {
+				t.Fatalf("seed %d, call %d, start %d: %d groups were synced, and the engine is as after %d", seed, i, start, c.synced, slices.Index(states, found))
+			}
+			first, fs = found, fs.CrashClone(vfs.CrashCloneCfg{})
+			check(t, after.Close())
 		}
-		total += len(cuts)
 	}
-	if t.Logf("cut the power at %d calls", total); reused == 0 {
-		t.Fatal("no file of the log was reused, so too little is tested")
-	}
+	t.Logf("cut the power at %d calls", len(cuts))
 }
 
 func TestTheWriterGoesOnAndReadsItsWritesWhileTheDiskHangs(t *testing.T) {
