@@ -31,3 +31,17 @@ We could not tell a break from a timeout, and the run slowed everything else. On
 
 At `fa8fb4c7`, on 32 quiet cores, `.ci/run` took 1,959 s. The stages that run in turn were the linter (20 s), `make test` (383), `test-awake` (1,234), `test-overload` (287) and the comparison (24).
 The downloads (59), the sleeper (651) and the race detector (1,047) ran beside them. In `test-awake`, the fault runs took 684 s beside the other integration tests, and the heavy tests most of the rest, so those are the next to overlap.
+
+## Making it shorter
+
+A later run took 2,093 s, and 2,629 s on CI's machine, where the race detector was the last stage to end. These changes keep every test. We measured them one at a time on five crowded cores.
+
+| Change | Reason | Gain |
+|---|---|---|
+| The engine pauses after a rewrite that frees nothing | [It rewrote a file for ever](bugs/an-idle-engine-rewrote-a-file-of-values-for-ever.md), also in the engines that tests of fatal errors leave open | Its longest test took 34 s in place of 82 |
+| The engine's long tests and their seeds run in parallel | They used one core | With the first change, the package took 42 s in place of about 120 |
+| Tests' JVMs have only the quick compiler, and the serial collector | Most live for under a minute | CPU seconds in one test each: Kafka 18 to 10, OpenSearch 38 to 27, Flink 22 to 19 |
+| The heavy tests are dealt out to three runs, and no longer wait for the fault runs | Those of `hostile` ran in turn, and used under one core | Not measured by itself |
+| The attacks on a node's memory run two at a time | They were the longest test of `make test` | Not measured by itself |
+
+`GOMAXPROCS=4` for the nodes and sinks gained nothing on busy cores: two tests of PostgreSQL took 131 s of CPU with it, and 123 s with 32.
