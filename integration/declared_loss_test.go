@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
 // The ledger never saw the lost invoice, so its position is good and the restored stores' audit agrees with it.
@@ -62,6 +63,56 @@ func TestALedgerClosesNoPeriodAcrossARestoreUntilItAcceptsTheLoss(test *testing.
 		(until_ts > $1 AND from_ts < $2) <> EXISTS (SELECT FROM lossy_period_losses l WHERE l.period_end = c.period_end AND loss = $3)`
 	if wrong := count(wronglyMarked, int64(loss.From), int64(loss.Until), loss.ID, closedBefore); wrong > 0 {
 		t.Fatalf("%d periods overlap the loss and are not marked, or the reverse", wrong)
+	}
+	t.sync(0, "")
+}
+
+// The capture nodes' logs still have an invoice that the stores have lost, so the ledger gets more than any audit counts.
+func TestALedgerGoesOnClosingPeriodsAfterARecoveryOfRanges(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "salvaged")
+	l := t.lab
+	rangefeed := func(args ...string) {
+		l.rangefeed(t, append(args, "--control", l.ControlAddrs()[0])...).expectExit(t, 0, "")
+	}
+	rangefeed("kv", "put", "salvaged/invoice/1", `{"carrier":"a","amount":1}`)
+	synced := l.now(t).Add(time.Second) // The first period is never closed.
+	t.start("--until", synced.String()).expectExit(t, 0, "")
+	rangefeed("kv", "put", "salvaged/invoice/2", `{"carrier":"a","amount":2}`)
+	written := l.now(t)
+	reader, err := l.feed.Read(t.Context(), client.Options{})
+	must(t, err)
+	for checkpoint, err := range reader.Checkpoints(t.Context()) {
+		position, malformed := timeline.Parse(checkpoint.History)
+		if must(t, err, malformed); position.Settled > written {
+			break
+		}
+	}
+	reader.Close()
+	for _, n := range l.Stores {
+		n.Kill()
+		must(t, os.RemoveAll(n.Dir))
+	}
+	must(t, l.Start())
+	for _, n := range l.Stores {
+		must(t, n.WaitHealthy(t.Context()))
+	}
+	rangefeed("recover", "ranges", "--lost", "1,2,3", "--confirm")
+	rangefeed("kv", "put", "salvaged/invoice/2", `{"carrier":"a","amount":3}`)
+	_, err = l.feed.Audit(t.Context(), 0, written, client.Keys{})
+	lost, refused := errors.AsType[*client.DataLostError](err)
+	if !refused {
+		t.Fatalf("an audit got %v", err)
+	}
+
+	until := l.now(t).Add(2 * time.Second).String()
+	t.start("--until", until).expectExit(t, 5, "--accept-loss "+lost.Losses[0].ID)
+	t.start("--until", until, "--accept-loss", lost.Losses[0].ID).expectExit(t, 0, "the stores have lost some")
+	var billed, marked int
+	must(t, t.conn.QueryRow(t.Context(), `SELECT sum(count), count(*) FILTER (WHERE count > 0 AND loss IS NOT NULL)
+		FROM salvaged_closed_periods LEFT JOIN salvaged_period_losses USING (period_end) WHERE salvaged_closed_periods.until_ts > $1`, int64(synced)).Scan(&billed, &marked))
+	if billed != 2 || marked == 0 {
+		t.Errorf("the closed periods have %d changes, and %d of the periods with a change are marked", billed, marked)
 	}
 	t.sync(0, "")
 }

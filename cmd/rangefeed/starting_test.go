@@ -10,7 +10,7 @@ import (
 
 func TestVerbsThatFollowAStartOfControlWaitForIt(t *testing.T) {
 	t.Parallel()
-	for _, verb := range []string{"clock confirm 2027-01-09T14:30:00Z", "store accept-old"} {
+	for _, verb := range []string{"clock confirm 2027-01-09T14:30:00Z", "recover control"} {
 		var posts atomic.Int64
 		control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method != http.MethodPost || posts.Add(1) < 3 {

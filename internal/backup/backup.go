@@ -60,7 +60,9 @@ func (c *Cluster) Take(ctx context.Context, to *archive.Archive, o Options) (m *
 		return nil, err
 	}
 	c.log.Info("all rows are written; completing the backup")
-	if err := c.await(ctx, func(now *pb.ArchiveOrigin) error { return checkDurable(b.origin, now.Timelines) }); err != nil {
+	if err := c.await(ctx, func(now *pb.ArchiveOrigin) error {
+		return checkDurable(b.origin, now.Timelines, c.latest.Load().Lineage)
+	}); err != nil {
 		return nil, err
 	}
 	err = c.useLocation(ctx, func() (err error) {
@@ -82,9 +84,11 @@ func (c *Cluster) release(ctx context.Context, ts timestamp.TS) error {
 
 // checkDurable returns nil if every read at the origin's timestamp, in whichever timeline, has seen the same commits.
 // That is so once the timestamp is settled in its own timeline. If that ended first, it never will be.
-func checkDurable(origin *pb.ArchiveOrigin, now timeline.Chain) error {
+func checkDurable(origin *pb.ArchiveOrigin, now timeline.Chain, lineage *pb.Lineage) error {
 	ts, own := timestamp.TS(origin.Ts), timeline.Chain(origin.Timelines).Current()
 	switch {
+	case timeline.Lineage{Lineage: lineage}.LostRanges(ts):
+		return refusal{fmt.Errorf("some ranges have been recovered since the backup's timestamp, %s, and may lack rows that they then had: run the backup again", ts)}
 	case now.Trusted(own) < ts:
 		return refusal{fmt.Errorf("the cluster has restarted, and may have lost commits at or below the backup's timestamp, %s: run the backup again", ts)}
 	case now.Settled() < ts || now.MayHaveLost(ts):
@@ -155,7 +159,7 @@ func (b *backup) resume(ctx context.Context, ts timestamp.TS) error {
 	if err != nil || len(done) == 0 || origin.Cluster != b.id() || origin.Ts != uint64(ts) {
 		return err
 	}
-	if err := checkDurable(origin, b.latest.Load().Origin.Timelines); isRefusal(err) {
+	if err := checkDurable(origin, b.latest.Load().Origin.Timelines, b.latest.Load().Lineage); isRefusal(err) {
 		return err
 	}
 	if err := b.protect(ctx, ts); err != nil {

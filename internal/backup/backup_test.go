@@ -27,7 +27,7 @@ func TestAManifestWaitsUntilItsTimestampIsSettledInItsOwnTimeline(t *testing.T) 
 		"control was set back":         {timeline.Chain{}.Begin(3, 0).Raise(40, 50), "refuse"},
 	} {
 		got := "write"
-		if err := checkDurable(&pb.ArchiveOrigin{Ts: 10, Timelines: begun}, c.now); isRefusal(err) {
+		if err := checkDurable(&pb.ArchiveOrigin{Ts: 10, Timelines: begun}, c.now, nil); isRefusal(err) {
 			got = "refuse"
 		} else if err != nil {
 			got = "wait"
@@ -35,6 +35,10 @@ func TestAManifestWaitsUntilItsTimestampIsSettledInItsOwnTimeline(t *testing.T) 
 		if got != c.want {
 			t.Errorf("%s: %s, want %s", name, got, c.want)
 		}
+	}
+	recovered := &pb.Lineage{Losses: []*pb.Loss{{Until: 30, OfRanges: true}}}
+	if err := checkDurable(&pb.ArchiveOrigin{Ts: 10, Timelines: begun}, settled.Begin(2, 30).Raise(40, 50), recovered); !isRefusal(err) {
+		t.Errorf("a backup that has waited through a recovery of ranges got %v", err)
 	}
 }
 

@@ -244,7 +244,9 @@ func (r *restore) proveAndFinish(ctx context.Context) error {
 			held.Describe("changes"), r.changes.Describe("changes"), mismatchAdvice))
 	}
 	// Once the count is settled, control refuses any disk that lacks what was loaded.
-	if err := r.await(ctx, func(later *pb.ArchiveOrigin) error { return checkDurable(now.Origin, later.Timelines) }); err != nil && !isRefusal(err) {
+	if err := r.await(ctx, func(later *pb.ArchiveOrigin) error {
+		return checkDurable(now.Origin, later.Timelines, r.latest.Load().Lineage)
+	}); err != nil && !isRefusal(err) {
 		return err
 	}
 	r.record, err = askControl(ctx, r.Cluster, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: r.id(), Timeline: timeline.Chain(now.Origin.Timelines).Current()})

@@ -81,6 +81,9 @@ func (s beatService) hearBeatRequests(stream pb.Beats_FollowServer, tickets chan
 			s.beats.Hurry(req.Hurry)
 			continue
 		}
+		if err := s.refuseWrittenOff(req.StoreId); err != nil {
+			return err
+		}
 		s.oracle.ReportDelay(req.StoreId, time.Duration(req.DelayMicros)*time.Microsecond)
 		select {
 		case tickets <- s.beats.Next(timestamp.TS(req.After)):

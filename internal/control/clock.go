@@ -51,7 +51,7 @@ func (s *server) postConfirmClock(w http.ResponseWriter, r *http.Request) error 
 	if err := p.Err(); err != nil {
 		return err
 	}
-	if err := s.servingButForCopies(); err != nil {
+	if err := s.servingButForOperator(); err != nil {
 		return answer(w, nil, err)
 	}
 	wall := s.quorum.Now()

@@ -22,9 +22,9 @@ var errNoCopies = httpapi.Conflict("control has not found its directories to be 
 	"A snapshot of a disk is not noticed, nor is a backup that an earlier release wrote. If these are such copies, " +
 	"stop every node, create an empty file named rangefeed.copied in each directory, start the nodes and run this again")
 
-// servingButForCopies is serving, for the calls that must work while control waits for a decision on its copied directories.
-func (s *server) servingButForCopies() error {
-	if err := s.serving(); !errors.Is(err, quorum.ErrCopied) {
+// servingButForOperator is serving, for the calls that must work while control waits for a decision on its copied directories, or to be rebuilt.
+func (s *server) servingButForOperator() error {
+	if err := s.serving(); !errors.Is(err, quorum.ErrCopied) && !errors.Is(err, errAwaitsRebuild) {
 		return err
 	}
 	return nil
@@ -33,12 +33,16 @@ func (s *server) servingButForCopies() error {
 // postRestore serves a decision on control's own directories.
 func (s *server) postRestore(decide func(context.Context) error) func(http.ResponseWriter, *http.Request) error {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := requireConfirmation(w, r); err != nil {
+		p := httpapi.Body(w, r, maxBodyBytes)
+		if p.Require("confirm"); !p.Bool("confirm") {
+			p.Fail(`"confirm" must be true, since this can give up commits`)
+		}
+		if err := p.Err(); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), 3*quorumWait)
 		defer cancel()
-		err := s.servingButForCopies()
+		err := s.servingButForOperator()
 		if err == nil {
 			err = decide(ctx)
 		}

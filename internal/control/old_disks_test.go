@@ -25,67 +25,6 @@ func stopAndBackUp(t *testing.T, n *controltest.Node) (restore func()) {
 	}
 }
 
-func acceptOldStores(t *testing.T, n *controltest.Node) {
-	t.Helper()
-	admin, ctx := n.Admin(), bounded(t)
-	controltest.Eventually(t, func() error { return admin.AcceptOldStores(ctx) })
-}
-
-func TestAnOrderToAcceptOldStoresAtALaterTimeIsRefused(t *testing.T) {
-	t.Parallel()
-	n := controltest.New(t, controltest.Options{}).Nodes[0]
-	n.Config.AcceptOldStores = time.Now().Add(61 * time.Minute)
-	n.Start()
-	if err := n.Stop(); err == nil || !strings.Contains(err.Error(), "takes the present time") {
-		t.Errorf("the node has ended with %v, and would have carried out the order in a minute", err)
-	}
-}
-
-func TestAnOrderToAcceptOldStoresIsNotCarriedOutAgainAfterARestoreOfControl(t *testing.T) {
-	t.Parallel()
-	c := controltest.Start(t, controltest.Options{})
-	n, ctx := c.Nodes[0], bounded(t)
-	joined := must(c.Link().Join(ctx, &pb.JoinRequest{Address: "store:1"}))(t)
-	restart := func(writes uint64) *pb.JoinResponse {
-		conn := must(controltest.Dial(n.Address))(t)
-		defer conn.Close()
-		var resp *pb.JoinResponse
-		controltest.Eventually(t, func() (err error) {
-			resp, err = pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), StoreId: joined.StoreId, Address: "store:1", Counter: writes, Token: writes})
-			return err
-		})
-		return resp
-	}
-	restart(10)
-	restore := stopAndBackUp(t, n)
-	n.Config.AcceptOldStores = time.Now()
-	n.Start()
-	acceptOldStores(t, n)
-	if restart(5).Wipe != "" {
-		t.Fatal("the order was not carried out")
-	}
-	restore()
-	n.Start()
-	first := n.Status().Now
-	conn := must(controltest.Dial(n.Address))(t)
-	defer conn.Close()
-	for n.Status().Now < first.Add(time.Second) { // The oracle looks for orders five times meanwhile.
-		_, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), StoreId: joined.StoreId, Address: "store:1", Counter: 4, Token: 4})
-		if err == nil || !strings.Contains(err.Error(), "restart control without them") {
-			t.Fatalf("an old disk got %v", err)
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
-	check(t, n.Stop())
-	n.Config.AcceptOldStores = time.Time{}
-	if n.Start(); restart(4).Wipe == "" {
-		t.Error("the restored control has forgotten the stores' counts, and with them all that it had settled")
-	}
-	if err := n.Admin().AcceptOldStores(ctx); err == nil || !strings.Contains(err.Error(), "--old-stores-from") {
-		t.Errorf("a confirmation without an order got %v", err)
-	}
-}
-
 // Its history was given up because the clocks had been confirmed a month ahead.
 func TestAStoreOfAnotherHistoryDoesNotMakeTheOracleWaitForItsTimestamps(t *testing.T) {
 	t.Parallel()

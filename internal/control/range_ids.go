@@ -31,6 +31,9 @@ func (s *server) rangeIDFloor(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	founded, _ := s.oracle.Bounds()
+	if s.oracle.Rebuilt() { // The age of the cluster that it was rebuilt from is unknown.
+		founded = 0
+	}
 	return uint64(now.Sub(founded).Milliseconds()) * rangeIDsPerMilli, nil
 }
 

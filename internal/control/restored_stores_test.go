@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -63,29 +62,6 @@ func TestARestartThroughANodeThatDidNotHearTheStoreEndsTheTimeline(t *testing.T)
 	}
 	if first, second := restartThrough(c.Nodes[0]), restartThrough(c.Nodes[1]); second == first {
 		t.Error("the timeline goes on, though the store may have lost its last commits and its peers are down")
-	}
-}
-
-// Each node's command line was written at its own moment, and another of them becomes the oracle.
-func TestAnOrderToAcceptOldStoresIsCarriedOutOnceThoughItsTimesDiffer(t *testing.T) {
-	t.Parallel()
-	c := controltest.New(t, controltest.Options{})
-	n, ctx, given := c.Nodes[0], bounded(t), time.Now().Add(-time.Minute)
-	n.Config.AcceptOldStores = given
-	n.Start()
-	acceptOldStores(t, n)
-	link := c.Link()
-	joined := must(link.Join(ctx, &pb.JoinRequest{Address: "store:1"}))(t)
-	restart := func(writes uint64) *pb.JoinResponse {
-		return must(link.Join(ctx, &pb.JoinRequest{StoreId: joined.StoreId, ClusterId: joined.ClusterId, Address: "store:1", Counter: writes}))(t)
-	}
-	restart(10)
-	check(t, n.Stop())
-	n.Config.AcceptOldStores = given.Add(2 * time.Second)
-	n.Start()
-	acceptOldStores(t, n)
-	if restart(5).Wipe == "" {
-		t.Error("an old disk is admitted for a second time")
 	}
 }
 

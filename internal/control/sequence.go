@@ -18,7 +18,20 @@ func (s sequencerService) Session(stream pb.Sequencer_SessionServer) error {
 	if err := s.serving(); err != nil {
 		return unavailable(err)
 	}
-	return unavailable(s.oracle.Session(stream))
+	return unavailable(s.oracle.Session(&storeSession{Sequencer_SessionServer: stream, server: s.server}))
+}
+
+// A storeSession ends once its store has been written off.
+type storeSession struct {
+	pb.Sequencer_SessionServer
+	server *server
+	store  uint64 // From the first message.
+}
+
+func (s *storeSession) Recv() (*pb.SessionUp, error) {
+	up, err := s.Sequencer_SessionServer.Recv()
+	s.store = cmp.Or(s.store, up.GetStoreId())
+	return up, cmp.Or(err, s.server.refuseWrittenOff(s.store))
 }
 
 // mayStamp reports whether this node would give a writer a commit timestamp.

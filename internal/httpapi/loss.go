@@ -19,6 +19,9 @@ type Loss struct {
 }
 
 func (l Loss) String() string {
+	if l.From == 0 {
+		return fmt.Sprintf("commits up to %s may be lost, because %s", l.Until.Time().Format(time.RFC3339), l.Cause)
+	}
 	return fmt.Sprintf("commits between %s and %s may be lost, because %s", l.From.Time().Format(time.RFC3339), l.Until.Time().Format(time.RFC3339), l.Cause)
 }
 

@@ -162,6 +162,14 @@ func (p *Params) Strings(name string) (list []string) {
 	return list
 }
 
+// Uints returns a field of the body that is an array of whole numbers.
+func (p *Params) Uints(name string) (list []uint64) {
+	if v, given := p.raw(name); given && json.Unmarshal(v, &list) != nil {
+		p.Fail("%q must be an array of whole numbers, not below zero", name)
+	}
+	return list
+}
+
 // escape matches one escape of a JSON string. Its group is set for half of a surrogate pair, which decoding would turn into another character.
 var escape = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f])|\\.`)
 

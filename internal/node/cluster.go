@@ -40,8 +40,8 @@ func (n *Node) SetTimeline(own func() Stamp, admits func(Stamp) bool) {
 // checkCluster refuses as if nothing listened here, so that the caller looks elsewhere.
 func (n *Node) checkCluster(call *tap.Info) error {
 	theirs := call.Header[callerClusterKey]
-	// That call's greeting names the cluster, and control's refusal tells the operator what to do.
-	if len(theirs) == 0 || call.FullMethodName == pb.Control_Attend_FullMethodName {
+	// That call's greeting names the cluster, and control's refusal tells the operator what to do. An offer is meant for a control of another cluster.
+	if len(theirs) == 0 || call.FullMethodName == pb.Control_Attend_FullMethodName || call.FullMethodName == pb.ControlRecovery_Offer_FullMethodName {
 		return nil
 	}
 	if own := n.cluster(); own == 0 {

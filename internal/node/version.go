@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/rangefeed/rangefeed/internal/version"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // nodeAgent is the user agent of a node's calls, and never changes. A node from before
@@ -23,6 +24,8 @@ func (n *Node) checkVersion(call *tap.Info) error {
 		return nil
 	}
 	switch err := n.Version.Handshake().Accept(strings.Join(theirs, ",")); {
+	case errors.Is(err, version.ErrBehind) && call.FullMethodName == pb.ControlRecovery_Offer_FullMethodName:
+		// That is how an empty control learns the cluster's version.
 	case errors.Is(err, version.ErrBehind):
 		return status.Error(codes.Unavailable, err.Error())
 	case err != nil:

@@ -19,6 +19,9 @@ func (p *process) retire(lost *lostDiskError) error {
 	if err != nil {
 		return err
 	}
+	if view, _ := p.link.View(); view.Lineage.WroteOff(lost.store) {
+		owner = 0 // It may have the only copy of commits that the cluster has lost, so only an operator deletes it.
+	}
 	kept, err := disk.Retire(p.node.Dir, dataDirName, owner)
 	if err != nil {
 		return err
@@ -48,6 +51,10 @@ func (s *store) deleteRetiredOnceRepaired() {
 		if !s.pause(retiredCheckInterval) {
 			return
 		}
+	}
+	if view, _ := s.link.View(); view.Lineage.LostRanges(min(since, view.Horizon)) {
+		s.node.Log.Warn("leaving retired data for an operator to delete, since it may have commits that a recovery gave up", "error", disk.DisownRetired(s.node.Dir, cluster))
+		return
 	}
 	if err := disk.DeleteRetired(s.node.Dir, cluster); err != nil {
 		s.node.Log.Warn("cannot delete retired data, which is no longer needed", "error", err)

@@ -89,6 +89,9 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 		return nil, nil
 	case p.TS < c.Horizon:
 		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
+	case c.Lineage.LostRanges(p.TS):
+		// The stores are known to lack changes, and no feed goes on from here until it has accepted that.
+		return nil, nil
 	case p.Newer.From <= settled:
 		return &p.Newer, nil // The shorter one covers every change above settled.
 	}

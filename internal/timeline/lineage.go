@@ -1,8 +1,11 @@
 package timeline
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -51,19 +54,44 @@ func (l Lineage) Original() uint64 {
 // Descend returns the lineage of a cluster that has been restored from parent, and has a new id.
 func (l Lineage) Descend(parent *pb.Ancestor, id uint64) Lineage {
 	ancestors := append(slices.Clip(l.GetAncestors()), parent)
-	return Lineage{&pb.Lineage{ClusterId: id, Ancestors: ancestors[max(len(ancestors)-maxAncestors, 0):], Losses: l.GetLosses()}}
+	next := l.clone()
+	next.ClusterId, next.Ancestors, next.Filling = id, ancestors[max(len(ancestors)-maxAncestors, 0):], false
+	return next
 }
 
 // Lose returns the lineage with one more loss, and without those that no feed can reach any longer.
 func (l Lineage) Lose(loss *pb.Loss, horizon timestamp.TS) Lineage {
-	losses := append(l.Unaccepted(horizon, timestamp.Max, nil), loss)
-	return Lineage{&pb.Lineage{ClusterId: l.GetClusterId(), Ancestors: l.GetAncestors(), Losses: losses, Filling: l.GetFilling()}}
+	next := l.clone()
+	next.Losses = append(l.Unaccepted(horizon, timestamp.Max, nil), loss)
+	return next
 }
 
 // Fill returns the lineage of a cluster that a restore has begun to fill. Descend ends that.
 func (l Lineage) Fill() Lineage {
-	return Lineage{&pb.Lineage{ClusterId: l.GetClusterId(), Ancestors: l.GetAncestors(), Losses: l.GetLosses(), Filling: true}}
+	next := l.clone()
+	next.Filling = true
+	return next
 }
+
+// WriteOff returns the lineage of a cluster that has given up some more stores for good.
+func (l Lineage) WriteOff(stores []uint64) Lineage {
+	next := l.clone()
+	next.WrittenOff = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.WrittenOff, stores))))
+	return next
+}
+
+// WroteOff reports whether a recovery has given up a store.
+func (l Lineage) WroteOff(store uint64) bool {
+	_, found := slices.BinarySearch(l.GetWrittenOff(), store)
+	return found
+}
+
+// LostRanges reports whether a recovery of ranges has followed ts, and so may have taken any of the commits up to it.
+func (l Lineage) LostRanges(ts timestamp.TS) bool {
+	return slices.ContainsFunc(l.GetLosses(), func(loss *pb.Loss) bool { return loss.OfRanges && uint64(ts) < loss.Until })
+}
+
+func (l Lineage) clone() Lineage { return Lineage{proto.CloneOf(cmp.Or(l.Lineage, &pb.Lineage{}))} }
 
 // LossID names a loss after the timeline that begins with it.
 func LossID(timeline uint64) string { return fmt.Sprintf("%016x", timeline) }

@@ -67,7 +67,8 @@ func (s *Session) open(ctx context.Context, mayRelay bool) (err error) {
 	if s.stream, err = pb.NewSequencerClient(s.control.conn).Session(ctx, grpc.WaitForReady(true)); err != nil {
 		return err
 	}
-	_ = s.stream.Send(&pb.SessionUp{ClusterId: s.link.ClusterID(), MayRelay: mayRelay}) // Recv says why it failed.
+	store, _ := s.link.delay.Load().encode()
+	_ = s.stream.Send(&pb.SessionUp{ClusterId: s.link.ClusterID(), StoreId: store, MayRelay: mayRelay}) // Recv says why it failed.
 	first, err := s.stream.Recv()
 	s.Relayed = first.GetRelayed()
 	return err

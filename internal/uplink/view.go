@@ -35,6 +35,9 @@ type View struct {
 	Secret timeline.Secret
 }
 
+// NeverReturns reports whether a store is gone, or has been written off while ranges still name it.
+func (v *View) NeverReturns(store uint64) bool { return v.Gone.Has(store) || v.Lineage.WroteOff(store) }
+
 // StoreAddresses lists the addresses of the stores that may be dialled, in no order. Its
 // length is the size of the cluster, while Stores also has disks that are being replaced.
 func (v *View) StoreAddresses() []string {

@@ -414,7 +414,9 @@ type SurveyResponse struct {
 	// The addresses of the stores that are up, by id.
 	Stores map[uint64]string `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Absent unless a restore into this cluster has begun.
-	Restore       *RestoreRecord `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreRecord `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
+	// At least as late as the origin's timelines.
+	Lineage       *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *SurveyResponse) GetStores() map[uint64]string {
 func (x *SurveyResponse) GetRestore() *RestoreRecord {
 	if x != nil {
 		return x.Restore
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -713,7 +722,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\fstream.proto\"=\n" +
+	"\fbackup.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\x1a\fstream.proto\"=\n" +
 	"\bLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1f\n" +
 	"\vs3_endpoint\x18\x02 \x01(\tR\n" +
@@ -740,11 +749,12 @@ const file_backup_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\"\x0f\n" +
-	"\rSurveyRequest\"\xf9\x01\n" +
+	"\rSurveyRequest\"\xaa\x02\n" +
 	"\x0eSurveyResponse\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12@\n" +
 	"\x06stores\x18\x02 \x03(\v2(.rangefeed.v1.SurveyResponse.StoresEntryR\x06stores\x125\n" +
-	"\arestore\x18\x03 \x01(\v2\x1b.rangefeed.v1.RestoreRecordR\arestore\x1a9\n" +
+	"\arestore\x18\x03 \x01(\v2\x1b.rangefeed.v1.RestoreRecordR\arestore\x12/\n" +
+	"\alineage\x18\x04 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x1a9\n" +
 	"\vStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +
@@ -803,7 +813,8 @@ var file_backup_proto_goTypes = []any{
 	(*StreamTarget)(nil),         // 12: rangefeed.v1.StreamTarget
 	(*ArchiveRows)(nil),          // 13: rangefeed.v1.ArchiveRows
 	(*ArchiveOrigin)(nil),        // 14: rangefeed.v1.ArchiveOrigin
-	(*ArchiveSum)(nil),           // 15: rangefeed.v1.ArchiveSum
+	(*Lineage)(nil),              // 15: rangefeed.v1.Lineage
+	(*ArchiveSum)(nil),           // 16: rangefeed.v1.ArchiveSum
 }
 var file_backup_proto_depIdxs = []int32{
 	12, // 0: rangefeed.v1.ExportRequest.target:type_name -> rangefeed.v1.StreamTarget
@@ -815,28 +826,29 @@ var file_backup_proto_depIdxs = []int32{
 	14, // 6: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
 	11, // 7: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
 	9,  // 8: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
-	14, // 9: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
-	1,  // 10: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
-	2,  // 11: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
-	4,  // 12: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
-	5,  // 13: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
-	7,  // 14: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
-	9,  // 15: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
-	9,  // 16: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
-	10, // 17: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
-	13, // 18: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 19: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
-	15, // 20: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.ArchiveSum
-	6,  // 21: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
-	8,  // 22: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
-	9,  // 23: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
-	9,  // 24: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
-	9,  // 25: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 9: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
+	14, // 10: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
+	1,  // 11: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
+	2,  // 12: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
+	4,  // 13: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
+	5,  // 14: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
+	7,  // 15: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
+	9,  // 16: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
+	9,  // 17: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
+	10, // 18: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
+	13, // 19: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 20: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
+	16, // 21: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.ArchiveSum
+	6,  // 22: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
+	8,  // 23: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
+	9,  // 24: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
+	9,  // 25: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
+	9,  // 26: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -845,6 +857,7 @@ func file_backup_proto_init() {
 		return
 	}
 	file_archive_proto_init()
+	file_lineage_proto_init()
 	file_stream_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -33,7 +33,9 @@ type Lineage struct {
 	// Oldest first. Those below the horizon may have been dropped.
 	Losses []*Loss `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
 	// A restore is filling the cluster, so its stores refuse all clients. That ends when the cluster gets its parent.
-	Filling       bool `protobuf:"varint,4,opt,name=filling,proto3" json:"filling,omitempty"`
+	Filling bool `protobuf:"varint,4,opt,name=filling,proto3" json:"filling,omitempty"`
+	// The stores that a recovery has given up, in order. They get no timestamps, and no store listens to them.
+	WrittenOff    []uint64 `protobuf:"varint,5,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *Lineage) GetFilling() bool {
 		return x.Filling
 	}
 	return false
+}
+
+func (x *Lineage) GetWrittenOff() []uint64 {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return nil
 }
 
 // An Ancestor is a cluster from which the next in the lineage was restored.
@@ -168,7 +177,9 @@ type Loss struct {
 	From  uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Until uint64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
 	// What happened, as a clause for people.
-	Cause         string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Only some ranges lost commits, and the rest of the history went on. So a position may lie beyond what was lost.
+	OfRanges      bool `protobuf:"varint,5,opt,name=of_ranges,json=ofRanges,proto3" json:"of_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,27 +242,37 @@ func (x *Loss) GetCause() string {
 	return ""
 }
 
+func (x *Loss) GetOfRanges() bool {
+	if x != nil {
+		return x.OfRanges
+	}
+	return false
+}
+
 var File_lineage_proto protoreflect.FileDescriptor
 
 const file_lineage_proto_rawDesc = "" +
 	"\n" +
-	"\rlineage.proto\x12\frangefeed.v1\"\xa4\x01\n" +
+	"\rlineage.proto\x12\frangefeed.v1\"\xc5\x01\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x124\n" +
 	"\tancestors\x18\x02 \x03(\v2\x16.rangefeed.v1.AncestorR\tancestors\x12*\n" +
 	"\x06losses\x18\x03 \x03(\v2\x12.rangefeed.v1.LossR\x06losses\x12\x18\n" +
-	"\afilling\x18\x04 \x01(\bR\afilling\"f\n" +
+	"\afilling\x18\x04 \x01(\bR\afilling\x12\x1f\n" +
+	"\vwritten_off\x18\x05 \x03(\x04R\n" +
+	"writtenOff\"f\n" +
 	"\bAncestor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x16\n" +
 	"\x06copied\x18\x02 \x01(\bR\x06copied\x12#\n" +
-	"\rnext_timeline\x18\x03 \x01(\x06R\fnextTimeline\"V\n" +
+	"\rnext_timeline\x18\x03 \x01(\x06R\fnextTimeline\"s\n" +
 	"\x04Loss\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x04R\x05until\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05causeB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1b\n" +
+	"\tof_ranges\x18\x05 \x01(\bR\bofRangesB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_lineage_proto_rawDescOnce sync.Once

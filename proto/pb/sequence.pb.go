@@ -28,6 +28,7 @@ type SessionUp struct {
 	// In the first message only.
 	ClusterId     uint64         `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MayRelay      bool           `protobuf:"varint,2,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
+	StoreId       uint64         `protobuf:"varint,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Mark          uint64         `protobuf:"varint,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	Floor         uint64         `protobuf:"fixed64,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	Votes         []*SessionVote `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
@@ -77,6 +78,13 @@ func (x *SessionUp) GetMayRelay() bool {
 		return x.MayRelay
 	}
 	return false
+}
+
+func (x *SessionUp) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 func (x *SessionUp) GetMark() uint64 {
@@ -276,11 +284,12 @@ var File_sequence_proto protoreflect.FileDescriptor
 
 const file_sequence_proto_rawDesc = "" +
 	"\n" +
-	"\x0esequence.proto\x12\frangefeed.v1\"\xa2\x01\n" +
+	"\x0esequence.proto\x12\frangefeed.v1\"\xbd\x01\n" +
 	"\tSessionUp\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
-	"\tmay_relay\x18\x02 \x01(\bR\bmayRelay\x12\x12\n" +
+	"\tmay_relay\x18\x02 \x01(\bR\bmayRelay\x12\x19\n" +
+	"\bstore_id\x18\x06 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04mark\x18\x03 \x01(\x04R\x04mark\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x06R\x05floor\x12/\n" +
 	"\x05votes\x18\x05 \x03(\v2\x19.rangefeed.v1.SessionVoteR\x05votes\"\xc6\x01\n" +

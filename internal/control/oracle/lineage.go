@@ -27,7 +27,21 @@ type Break struct {
 	Inherited timeline.Chain
 	// Fill closes the stores to clients, until a later break gives the cluster a parent.
 	Fill bool
+	// OfRanges says that the loss is of some ranges only, and WriteOff lists the stores that are given up for good.
+	OfRanges bool
+	WriteOff []uint64
+	// Rebuilt, if set, says that an empty control takes over the parent's stores. Inherited then reach up to the present.
+	Rebuilt *Rebuilt
 }
+
+// Rebuilt is what the stores remember of a control whose disks are lost.
+type Rebuilt struct {
+	Lineage  timeline.Lineage
+	Revision uint64
+}
+
+// Rebuilt reports whether control's records were made from the stores.
+func (o *Oracle) Rebuilt() bool { return o.record.Local().RevisionBase != 0 }
 
 var errTimelineEnded = errors.New("a new timeline has begun meanwhile: try again")
 
@@ -56,8 +70,15 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 		if b.Fill {
 			lineage = lineage.Fill()
 		}
+		inheritedTo := b.LostFrom
+		if b.Rebuilt != nil {
+			lineage, inheritedTo, r.RevisionBase = b.Rebuilt.Lineage, end, b.Rebuilt.Revision+1
+		}
+		if len(b.WriteOff) > 0 {
+			lineage = lineage.WriteOff(b.WriteOff)
+		}
 		if b.Inherited != nil {
-			timelines = timelines.Inherit(b.Inherited, b.LostFrom, timelines.NextID(end, ^random))
+			timelines = timelines.Inherit(b.Inherited, inheritedTo, timelines.NextID(end, ^random))
 		}
 		next := timelines.NextID(end, random)
 		if b.Parent != nil {
@@ -66,7 +87,7 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 			lineage = lineage.Descend(parent, id)
 		}
 		if b.Cause != "" {
-			lineage = lineage.Lose(&pb.Loss{Id: timeline.LossID(next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause}, horizon)
+			lineage = lineage.Lose(&pb.Loss{Id: timeline.LossID(next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause, OfRanges: b.OfRanges}, horizon)
 		}
 		r.Timelines, r.Lineage = timelines.Trim(horizon).Begin(next, end).From(end+1), lineage.Lineage
 		return nil

@@ -49,7 +49,7 @@ func judgeCopies(size int, copied []bool, vouched bool) verdict {
 
 func (q *Quorum) countCopies() verdict {
 	copied := []bool{q.cfg.Copied.IsSet()}
-	for _, peer := range q.others {
+	for _, peer := range q.others() {
 		if h := q.hearing(peer); !h.at.IsZero() {
 			copied = append(copied, h.Copied)
 		}

@@ -75,7 +75,7 @@ func (q *Quorum) checkLog(c contents) error {
 	if peer, known := c.members[log.member]; known && peer != q.self {
 		return fmt.Errorf("etcd's data is %w: it is that of the control node at peer address %s", errDamaged, peer)
 	}
-	if len(q.others) > 0 {
+	if len(q.others()) > 0 {
 		return nil // A follower may apply an entry that it has yet to save, and its peers know what was committed.
 	}
 	if i, held := log.find(c.applied.Index); c.applied.Index > log.end.Index || held && log.entries[i].logEnd != c.applied {
@@ -197,13 +197,14 @@ func (q *Quorum) checkMember(c *contents, id, value []byte) error {
 	isPeer := func(peer string) bool {
 		return slices.Equal(m.PeerURLs, []string{"http://" + peer}) || slices.Equal(m.PeerURLs, []string{"https://" + peer})
 	}
-	if m.ID.String() != string(id) || !slices.ContainsFunc(q.cfg.Peers, isPeer) {
+	peers := slices.Concat(q.peerLists()...) // A node that has been replaced stays a member until its successor joins.
+	if m.ID.String() != string(id) || !slices.ContainsFunc(peers, isPeer) {
 		return fmt.Errorf("its member %.20q is none of the control nodes", id)
 	}
 	if c.members == nil {
 		c.members = map[uint64]string{}
 	}
-	c.members[uint64(m.ID)] = q.cfg.Peers[slices.IndexFunc(q.cfg.Peers, isPeer)]
+	c.members[uint64(m.ID)] = peers[slices.IndexFunc(peers, isPeer)]
 	return nil
 }
 

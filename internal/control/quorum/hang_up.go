@@ -33,7 +33,7 @@ func (q *Quorum) hangUp(ctx context.Context) {
 
 // resolveOthers leaves out a peer whose name cannot be looked up, and so could not be dialled again.
 func (q *Quorum) resolveOthers(ctx context.Context) (peers []netip.AddrPort) {
-	for _, peer := range q.others {
+	for _, peer := range q.others() {
 		host, service, _ := net.SplitHostPort(peer)
 		port, _ := strconv.ParseUint(service, 10, 16)
 		ctx, cancel := context.WithTimeout(ctx, helloTimeout)

@@ -56,7 +56,7 @@ func (q *Quorum) Shown() (all []Shown) {
 func (q *Quorum) CouldSucceed(ctx context.Context, peer string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*rollTimeout)
 	defer cancel()
-	a := q.callPeers(ctx)[slices.Index(q.others, peer)]
+	a := q.callPeers(ctx)[slices.Index(q.others(), peer)]
 	return a.confirmable() && !a.Behind && 2*len(a.Called) >= len(a.Stores)
 }
 

@@ -229,7 +229,7 @@ func (q *Quorum) receiveCopy(m *member, w http.ResponseWriter, r *http.Request) 
 // askForAnotherLeader has the third node take the lead, and so send the next copy. A running
 // leader mostly checks only its records, and a copy shows damage to any part of its database.
 func (q *Quorum) askForAnotherLeader(ctx context.Context, m *member) {
-	for _, peer := range q.others {
+	for _, peer := range q.others() {
 		if memberAt(m.Server, peer) != m.Server.Lead() && q.hearing(peer).fresh() && time.Since(m.askedForLeader) > leaderPause {
 			m.askedForLeader = time.Now()
 			_ = passLead(ctx, m.Server, peer, passOnTimeout) // If it fails, another damaged copy will come.

@@ -73,7 +73,7 @@ func addParting(r *pb.RosterRecord, req *pb.PartRequest, peer uint64) {
 	known := slices.ContainsFunc(r.Partings, func(p *pb.Parting) bool {
 		return p.Store == req.Store && p.Peer == peer && p.Incarnation == req.Incarnation
 	})
-	if known || len(r.Partings) >= maxPartings || Find(r, req.Store).Gone() || GivenUp(r, req.Store, req.Incarnation) {
+	if known || len(r.Partings) >= maxPartings || Find(r, req.Store).Gone() {
 		return
 	}
 	if Record(r, []*pb.Count{{Store: req.Store, Incarnation: req.Incarnation, Synced: req.Synced}}) == nil {

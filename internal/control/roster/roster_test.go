@@ -247,21 +247,3 @@ func TestADiskOfAMachinesEarlierStoreMakesItsPresentOneLost(t *testing.T) {
 		}
 	}
 }
-
-func TestARecalledIDGoesOnFromItsDisksLastStart(t *testing.T) {
-	r := &pb.RosterRecord{}
-	for i, address := range []string{"a", "b", "c", "d"} {
-		join(t, r, &pb.JoinRequest{Address: address, Token: uint64(i + 1)}, Known{})
-	}
-	SetState(r, 1, pb.StoreInfo_STATE_GONE)
-	SetState(r, 3, pb.StoreInfo_STATE_GONE)
-	if Recall(r); LastID(r) != 4 || Gone(r).Count() != 0 || Find(r, 3).Reachable() || Find(r, 3).Lost {
-		t.Fatalf("the roster is %v", r)
-	}
-	for _, c := range []struct{ id, last, want uint64 }{{3, 7, 8}, {1, 0, 2}} {
-		got := join(t, r, &pb.JoinRequest{StoreId: c.id, Address: fmt.Sprint(c.id), LastIncarnation: c.last, Token: 10 + c.id}, Known{})
-		if got.Incarnation != c.want || !Find(r, c.id).Reachable() {
-			t.Errorf("store %d, from start %d, got %v", c.id, c.last, got)
-		}
-	}
-}

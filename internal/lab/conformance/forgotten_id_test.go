@@ -13,7 +13,7 @@ func TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
 	s.Stop()
-	backup, copied := s.backUp(), afterTimestamps()
+	backup := s.backUp()
 	s.restart(nil, intact)
 	s.restart(s.Stores[:1], func(n *cluster.Node) error { return os.RemoveAll(n.Dir) })
 	s.commit("invoice/1", "lost")
@@ -22,7 +22,7 @@ func TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup(t *testing.T) {
 	for _, n := range s.Stores {
 		s.must(n.Restore(backup))
 	}
-	s.acceptOldStores(copied)
+	s.rebuildControl()
 	s.holds("invoice/1", "a")
 	for _, n := range s.Stores {
 		if retired, _ := filepath.Glob(filepath.Join(n.Dir, "retired", "*")); len(retired) > 0 {
@@ -31,7 +31,6 @@ func TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup(t *testing.T) {
 	}
 }
 
-// Only the time of the backup tells its disk from that of a store which the backup has too.
 func TestAStoreThatWasAddedSinceTheBackupIsNotAcceptedWithOldStores(t *testing.T) {
 	t.Parallel()
 	for name, running := range map[string]bool{"it is started with the rest": false, "it is never stopped": true} {
@@ -43,7 +42,7 @@ func testALaterStoreBesideOldOnes(t *testing.T, running bool) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
 	s.Stop()
-	backup, copied, old := s.backUp(), afterTimestamps(), s.Stores
+	backup, old := s.backUp(), s.Stores
 	later, err := s.Add(cluster.Store)
 	s.must(err)
 	s.restart(nil, intact)
@@ -57,13 +56,21 @@ func testALaterStoreBesideOldOnes(t *testing.T, running bool) {
 	for _, n := range old {
 		s.must(n.Restore(backup))
 	}
-	s.orderOldStores(copied)
+	s.must(os.RemoveAll(s.Controls[0].Dir))
+	s.Controls[0].Args = []string{"--recover"}
 	s.must(s.Start())
-	s.confirmOldStores()
-	s.eventually("the later store is turned away", func() bool { return !later.Running() })
-	if log := later.LogTail(); !strings.Contains(log, "give the store its old directory, or an empty one") {
-		t.Fatalf("its last words were:\n%s", log)
+	if !running {
+		s.says("is from a later moment", "recover", "control")
+		s.rangefeed(1, "recover", "control", "--confirm")
+		later.Stop()
 	}
+	s.awaitOffers(len(old))
+	s.rangefeed(0, "recover", "control", "--confirm")
+	if running {
+		s.eventually("the later store is refused", func() bool { return strings.Contains(later.LogTail(), "refusing to work with a control node") })
+		later.Kill()
+	}
+	s.exitsWith(later, "a history that control does not have")
 	s.must(os.RemoveAll(later.Dir))
 	s.restart(nil, intact)
 	s.holds("invoice/1", "a")

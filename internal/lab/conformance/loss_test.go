@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -72,12 +71,12 @@ func TestNoFeedOrAuditCrossesTheLossOfARestoreUntilItAcceptsThat(t *testing.T) {
 func TestAcceptingOldStoresDeclaresALoss(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	from := s.commit("invoice/1", "a")[0].TS
-	copies, copied := s.backUpFrozen(), time.Now().Add(oracleLead)
+	copies := s.backUpFrozen()
 	until := s.commit("invoice/2", "b")[0].TS
 	s.settles()
 	s.Stop()
 	each(s.Stores, func(n *cluster.Node) { s.must(n.Restore(copies)) })
-	s.acceptOldStores(copied)
+	s.rebuildControl()
 	for _, verb := range []string{"tail", "audit"} {
 		args := []string{verb, "--from", fmt.Sprint(from), "--until", fmt.Sprint(until)}
 		s.rangefeed(5, args...)

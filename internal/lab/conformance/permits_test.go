@@ -23,9 +23,7 @@ import (
 // install a binary or restart the node are played by the test, and $NEW_BINARY stands for binary.
 func (s site) followRunbook(heading string, n *cluster.Node, binary string) {
 	s.Helper()
-	runbook := must(os.ReadFile("../../../docs/runbook.md"))
-	block := regexp.MustCompile("(?s)\n### " + heading + "\n.*?```sh\n(.*?)```").FindSubmatch(runbook)
-	for line := range strings.Lines(string(block[1])) {
+	for line := range strings.Lines(runbookCommands(heading)) {
 		line, _, _ = strings.Cut(line, " &&")
 		switch words := strings.Fields(strings.NewReplacer(`"$NODE"`, n.Addr(), `"$RACK"`, n.Rack).Replace(line)); words[0] {
 		case "rangefeed":
@@ -38,6 +36,12 @@ func (s site) followRunbook(heading string, n *cluster.Node, binary string) {
 			s.Fatalf("the test cannot play %q", line)
 		}
 	}
+}
+
+// runbookCommands returns the first block of commands under a heading.
+func runbookCommands(heading string) string {
+	runbook := must(os.ReadFile("../../../docs/runbook.md"))
+	return string(regexp.MustCompile("(?s)\n### " + heading + "\n.*?```sh\n(.*?)```").FindSubmatch(runbook)[1])
 }
 
 func (s site) awaitProbe(n *cluster.Node, path string, want int) {

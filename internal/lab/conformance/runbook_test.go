@@ -110,7 +110,13 @@ func TestTheRunbooksProceduresLoseNothingAndStopNoRange(t *testing.T) {
 	s.awaitLeave(admin)
 	each(old, (*cluster.Node).Kill)
 
-	confirmed, until := stop(), s.now()
+	s.keptAll(stop(), from)
+}
+
+// keptAll requires that some keys of keepWriting are in the store, and in the feed since a timestamp.
+func (s site) keptAll(confirmed []string, from ts) {
+	s.Helper()
+	until := s.now()
 	inFeed, inStore := map[string]bool{}, map[string]bool{}
 	for _, change := range s.feed("from=%d", from).past(until) {
 		inFeed[change.Key] = true
@@ -120,10 +126,10 @@ func TestTheRunbooksProceduresLoseNothingAndStopNoRange(t *testing.T) {
 	}
 	for _, key := range confirmed {
 		if !inFeed[key] || !inStore[key] {
-			t.Fatalf("%s was confirmed; in the feed: %t, in the store: %t", key, inFeed[key], inStore[key])
+			s.Fatalf("%s was confirmed; in the feed: %t, in the store: %t", key, inFeed[key], inStore[key])
 		}
 	}
-	t.Logf("%d commits were confirmed", len(confirmed))
+	s.Logf("%d commits were confirmed", len(confirmed))
 }
 
 func TestStatusAllowsNoStepWhileOneMoreFailureWouldStopTheCluster(t *testing.T) {

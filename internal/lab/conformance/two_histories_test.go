@@ -4,16 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
@@ -45,15 +42,10 @@ func (s site) exitsWith(n *cluster.Node, why string) {
 	}
 }
 
-// stopped waits until control says that it was set back, and returns the flag that it offers.
-func (s site) stopped() (flag []string) {
+// stopped waits until control says that it was set back.
+func (s site) stopped() {
 	s.Helper()
-	offer := regexp.MustCompile(`disks were set back.*(--abandon-timeline) (\d+)`)
-	s.eventually("control has stopped", func() bool {
-		flag = offer.FindStringSubmatch(s.Controls[0].LogTail())
-		return flag != nil
-	})
-	return flag[1:]
+	s.eventually("control has stopped", func() bool { return strings.Contains(s.Controls[0].LogTail(), "disks were set back") })
 }
 
 // The history that is given up has had more elections, ticks and writes than the restored one.
@@ -173,67 +165,43 @@ func TestAnOperatorLiftsTheStopThatAStoreOfAGivenUpHistoryHasCaused(t *testing.T
 		}
 	}
 	s.must(errors.Join(control.Start(), forgotten.Start()))
-	control.Args = append(control.Args, s.stopped()...)
+	s.stopped()
+	givenUp := t.TempDir()
 	forgotten.Stop()
-	s.must(control.Restart())
-	s.must(control.WaitHealthy(s.context()))
+	s.must(errors.Join(forgotten.BackUp(givenUp), forgotten.Restore(backup)))
+	s.rebuildControl()
+	forgotten.Stop()
+	s.must(forgotten.Restore(givenUp))
 	s.exitsWith(forgotten, "a history that control does not have")
 	s.must(forgotten.Restore(backup))
 	s.restart(nil, intact)
 	s.holds("invoice/1", "a")
 }
 
-// oracleLead is how far timestamps can be ahead of the clock after an election, which a crowded machine may cause.
-const oracleLead = time.Second
-
-// afterTimestamps returns a time that is past every timestamp of a cluster that has stopped, once that time has come.
-func afterTimestamps() time.Time {
-	time.Sleep(oracleLead)
-	return time.Now()
-}
-
-// orderOldStores gives control the order to accept the disks of a moment, from its next start on.
-func (s *site) orderOldStores(copied time.Time) {
-	s.Controls[0].Args = []string{"--accept-old-stores", time.Now().Format(time.RFC3339), "--old-stores-from", copied.Format(time.RFC3339Nano)}
-}
-
-// acceptOldStores restarts control with that order, and starts the stores, which must be stopped.
-func (s *site) acceptOldStores(copied time.Time) {
-	s.orderOldStores(copied)
-	each(s.Controls, (*cluster.Node).Pause)
-	each(s.Controls, (*cluster.Node).Kill)
-	s.confirmOldStores()
-	s.restart(nil, intact)
-}
-
-// confirmOldStores starts control, and has it carry out its order. The command has to wait for control, as in a script.
-func (s *site) confirmOldStores() {
-	s.Helper()
-	for _, n := range s.Controls {
-		s.must(n.Start())
-	}
-	confirm := exec.CommandContext(s.context(), clustertest.Binary(s), "store", "accept-old", "--control", strings.Join(s.ControlAddrs(), ","))
-	if out, err := confirm.CombinedOutput(); err != nil {
-		s.Fatalf("%v: %s", err, out)
-	}
-}
-
 // The earlier disks have counted more writes than the restored ones, and lack what those have confirmed since.
 func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
-	copies, copied := s.backUpFrozen(), time.Now().Add(oracleLead)
+	copies := s.backUpFrozen()
 	for i := range 100 {
 		s.commit("invoice/1", fmt.Sprint(i))
 	}
 	lost := s.feed("from=0").position(s.commit("invoice/1", "last"))
 	s.settles()
 	s.Stop()
-	before, stopped := s.backUp(), afterTimestamps()
+	before := s.backUp()
 	for _, n := range s.Stores {
 		s.must(n.Restore(copies))
 	}
-	s.acceptOldStores(copied)
+	s.must(s.Start())
+	for _, n := range s.Stores { // Each sets its data aside, and docs/backup.md says how to put that back.
+		s.must(n.WaitHealthy(s.context()))
+		n.Stop()
+		data := filepath.Join(n.Dir, "data")
+		retired, err := filepath.Glob(filepath.Join(n.Dir, "retired", "*", "data"))
+		s.must(errors.Join(err, os.RemoveAll(data), os.Rename(retired[0], data), os.Remove(filepath.Join(n.Dir, uplink.MemoryFile))))
+	}
+	s.rebuildControl()
 	s.holds("invoice/1", "a")
 	s.refuses(lost, "")
 
@@ -242,23 +210,12 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 	each(s.Stores, (*cluster.Node).Pause)
 	each(s.Stores, (*cluster.Node).Kill)
 	for _, n := range s.Stores {
-		s.must(errors.Join(n.Restore(before), n.Start()))
-	}
-	for _, n := range s.Stores {
-		s.must(n.WaitHealthy(s.context()))
-		if !strings.Contains(n.LogTail(), "data aside") {
-			t.Fatalf("%s is admitted with a disk of another history", n.Name)
-		}
+		s.must(n.Restore(before))
+		s.exitsWith(n, "a history that control does not have")
 	}
 
 	// The restored disks are gone for good, so these are all that is left.
-	each(s.Stores, (*cluster.Node).Stop)
-	for _, n := range s.Stores {
-		data := filepath.Join(n.Dir, "data")
-		retired, err := filepath.Glob(filepath.Join(n.Dir, "retired", "*", "data"))
-		s.must(errors.Join(err, os.RemoveAll(data), os.Rename(retired[0], data)))
-	}
-	s.acceptOldStores(stopped)
+	s.rebuildControl()
 	s.holds("invoice/1", "last")
 	s.refuses(confirmed, "")
 	third := s.commit("invoice/3", "c")
@@ -274,7 +231,7 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 func TestADiskFromBeforeARestoreIsRefusedThoughTheRestoredStoresRanOnlyForAMoment(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
-	copies, copied := s.backUpFrozen(), time.Now().Add(oracleLead)
+	copies := s.backUpFrozen()
 	for i := range 100 {
 		s.commit("invoice/1", fmt.Sprint(i))
 	}
@@ -283,15 +240,15 @@ func TestADiskFromBeforeARestoreIsRefusedThoughTheRestoredStoresRanOnlyForAMomen
 	for _, n := range s.Stores {
 		s.must(n.Restore(copies))
 	}
-	s.acceptOldStores(copied)
+	s.rebuildControl()
 	s.commit("invoice/2", "b")
 	each(s.Stores, (*cluster.Node).Pause)
 	each(s.Stores, (*cluster.Node).Kill)
 	returning := s.Stores[0]
-	s.must(errors.Join(returning.Restore(before), s.Start(), returning.WaitHealthy(s.context())))
-	if !strings.Contains(returning.LogTail(), "data aside") {
-		t.Error("a disk of another history is admitted")
-	}
+	s.must(returning.Restore(before))
+	s.exitsWith(returning, "a history that control does not have")
+	s.restart(s.Stores[:1], func(n *cluster.Node) error { return os.RemoveAll(n.Dir) })
+	s.holds("invoice/2", "b")
 }
 
 // Control would admit two old copies, which are a quorum.

@@ -74,6 +74,7 @@ func (p *process) beginTurn() {
 
 // submit does for a client's request what package tikv and the store's intake do.
 func (p *process) submit(req *replica.Request) {
+	req.Command.First = p.w.lostUntil
 	w, done := p.w, req.Done
 	req.Done = func(reply any, err error) {
 		if err == nil && req.Command.Kind == txn.Locks && req.Command.Start.Shed() {

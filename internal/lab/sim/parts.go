@@ -162,7 +162,7 @@ func (t *sequenced) learn(outcome history.Outcome, commit history.TS) {
 		t.history.Txns[t.slot] = t.Txn
 		t.log("%s transaction %d on %q: %s at %d", t.Kind, t.start, t.keys, outcome, commit)
 		t.count(fmt.Sprint(outcome, " in parts"), 1)
-	} else if outcome != t.Outcome || commit != t.CommitTS {
+	} else if (outcome != t.Outcome || commit != t.CommitTS) && t.start >= uint64(t.lostUntil) {
 		object("an answer is false: one part of %d was %s at %d, and another %s at %d", t.start, t.Outcome, t.CommitTS, outcome, commit)
 	}
 }

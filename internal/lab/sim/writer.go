@@ -240,7 +240,7 @@ func (t *writer) commitPrimary() [][]byte {
 func (t *writer) commitSecondaries() {
 	for len(t.keys) > 0 {
 		reply, batch, _ := t.commit(t.keys[0])
-		if reply.GetError() != nil {
+		if reply.GetError() != nil && t.start >= uint64(t.lostUntil) {
 			panic(fmt.Sprintf("the commit of %d's secondaries %q was refused: %v", t.start, batch, reply.Error))
 		}
 		t.keys = without(t.keys, batch)

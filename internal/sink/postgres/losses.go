@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"log/slog"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -39,4 +41,22 @@ func (d *Destination) recordLosses(ctx context.Context, conn *pgx.Conn, feed sin
 		batch.Queue(d.sql(`INSERT INTO {losses} VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING`), d.open.Add(d.cfg.Period), l.ID, int64(l.From), int64(l.Until), l.Cause)
 	}
 	return conn.SendBatch(ctx, &batch).Close()
+}
+
+// allowForLostRanges returns the sum with which a period is to close. That is the stores' audit, unless the period is marked with
+// a loss that has no lower bound, as a recovery of ranges declares. The stores may then have lost changes that the sink had already
+// applied, and no audit could ever agree. So the period closes on what the sink has, and its mark says why nothing vouches for that.
+func (d *Destination) allowForLostRanges(ctx context.Context, conn *pgx.Conn, end time.Time, audit, applied client.Sum) (client.Sum, error) {
+	if audit == applied {
+		return audit, nil
+	}
+	marked, err := exists(ctx, conn, d.own.plus(ownSuffixes["{losses}"]))
+	if marked {
+		err = conn.QueryRow(ctx, d.sql(`SELECT EXISTS (SELECT FROM {losses} WHERE period_end = $1 AND from_ts = 0)`), end).Scan(&marked)
+	}
+	if err != nil || !marked {
+		return audit, err
+	}
+	slog.Warn("a period closes on the changes that the sink has applied, since the stores have lost some", "period_end", end, "applied", applied.Count, "stores", audit.Count)
+	return applied, nil
 }

@@ -141,6 +141,26 @@ func (h *Host) Reconcile(key []byte, known *pb.Range) {
 // makes the store slow, and a new leader would hold the checkpoint for longer still.
 func (h *Host) Evacuate() { h.handover.evacuate() }
 
+// Recovery.
+
+// ListReplicas describes every replica, those that have yet to receive their ranges too.
+func (h *Host) ListReplicas() []*pb.HeldReplica {
+	h.driver.drain()
+	return h.monitor.listReplicas()
+}
+
+// Replace ends a replica whose range has lost its quorum, and makes new ranges from its versions. It may be repeated.
+func (h *Host) Replace(order *pb.Replacement) error {
+	h.driver.drain()
+	return h.lifecycle.replace(order)
+}
+
+// SaveNote writes a key that belongs to the caller, and has it synced soon.
+func (h *Host) SaveNote(note engine.Pair) {
+	h.storage.write(note)
+	h.storage.requestSync()
+}
+
 // A planned stop.
 
 // Stop makes the host hand over all that it leads, and never campaign again.

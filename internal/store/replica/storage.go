@@ -250,14 +250,6 @@ func (st *storage) scan(prefix byte, visit func(n uint64, value []byte) error) e
 	return it.Close()
 }
 
-func (st *storage) load(key []byte, m proto.Message) error {
-	b, err := engine.Get(st.disk, key)
-	if err != nil {
-		return err
-	}
-	return proto.Unmarshal(b, m)
-}
-
 // recordOf returns what the engine has on a range, but for its image. That may be nothing.
 func (st *storage) recordOf(rangeID uint64) *pb.ReplicaRecord {
 	r := st.recorded[rangeID]

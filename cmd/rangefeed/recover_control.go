@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+)
+
+func init() { registerUnder("recover", newRecoverControl) }
+
+func newRecoverControl() *cobra.Command {
+	return recoverVerb(&cobra.Command{
+		Use:   "control",
+		Short: "Rebuild control from the stores, once most of its disks are lost",
+		Long: `First stop what is left of the old control. Start new control nodes at any addresses,
+with empty directories and --recover. Then restart every store and capture node with
+a --control that lists them.
+
+Without --confirm this only shows the plan. With it, --lost must name every store that
+is missing. The cluster gets a new id, so restart the writers. Consumers' names and
+acknowledgements are lost, and their saved positions keep working.`,
+		Example: `  rangefeed recover control
+  rangefeed recover control --confirm`,
+	}, (*client.Admin).RecoverControl, reportControlRecovery)
+}
+
+func reportControlRecovery(flags adminFlags, _ *client.Admin, result client.ControlRecovery, _ client.RecoverOptions) error {
+	var lines []string
+	if result.Rebuilt {
+		lines = append(lines, fmt.Sprintf("Control has been rebuilt from cluster %d, and serves as cluster %d.", result.ParentID, result.ClusterID))
+		return flags.print(flags.cmd, result, "%s", strings.Join(append(lines, describeLineage(result.Lineage)...), "\n"))
+	}
+	for _, store := range result.Stores {
+		lines = append(lines, fmt.Sprintf("store %d at %s, last written at %s", store.ID, store.Address, store.Written.Time().Format(time.RFC3339)))
+	}
+	if len(result.Missing) > 0 {
+		lines = append(lines, "These stores are MISSING, and are given up for good unless you restart them first: "+adminapi.JoinIDs(result.Missing))
+	}
+	lines = append(lines,
+		fmt.Sprintf("Cluster %d would go on as cluster %d, without its consumers' names and acknowledgements.", result.ParentID, result.ClusterID),
+		fmt.Sprintf("If these are not the stores' latest disks, commits since %s are lost. Feeds across that time will stop until they accept that.", result.LostFrom.Time().Format(time.RFC3339)),
+		howToConfirm(flags.cmd, result.Missing))
+	return flags.print(flags.cmd, result, "%s", strings.Join(lines, "\n"))
+}
