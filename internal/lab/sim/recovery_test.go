@@ -23,3 +23,10 @@ func TestADeposedLeaderDoesNotHideAGap(t *testing.T) {
 		t.Error(result.Err)
 	}
 }
+
+// In this seed a store tells a restarted replica of a move that only its own log has. It is then lost, and so is the move's target.
+func TestAMoveThatOnlyALostStoreHadHoldsNoRange(t *testing.T) {
+	if result := RunRecovery(5713, nil); result.Err != nil {
+		t.Error(result.Err)
+	}
+}

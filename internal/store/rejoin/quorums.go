@@ -12,7 +12,8 @@ import (
 // long their logs are. To wait for those logs would be to wait for a learner, which never campaigns.
 //
 // A move that a later term's commit has passed over will never be committed. Its learner may have been destroyed since, and could not vouch.
-func (r Replica) possibleMembers() []*pb.Range {
+// What a lost store has said of its log does not count either, just as if it had been lost before it could answer.
+func (t *Tracker) possibleMembers(r Replica) []*pb.Range {
 	latest, appliedTerm := r.latestMembers(), max(r.State.appliedTerm, r.AppliedTerm)
 	possible := []*pb.Range{latest}
 	add := func(proposed *pb.Range, lastTerm uint64) {
@@ -22,14 +23,16 @@ func (r Replica) possibleMembers() []*pb.Range {
 	}
 	add(r.ProposedJoint, r.Log.End().Term)
 	for _, l := range r.State.logs {
-		add(l.proposedJoint, l.lastTerm)
+		if !t.Lost(pb.StoreOf(l.peer)) {
+			add(l.proposedJoint, l.lastTerm)
+		}
 	}
 	return possible
 }
 
 // recoveryPeers returns the voters on other stores among all of r's possible members.
 func (t *Tracker) recoveryPeers(r Replica) (ids []uint64) {
-	for _, members := range r.possibleMembers() {
+	for _, members := range t.possibleMembers(r) {
 		for _, id := range members.GetVoters() {
 			if !t.peers.Local(id) && !slices.Contains(ids, id) {
 				ids = append(ids, id)
@@ -52,7 +55,7 @@ func (t *Tracker) vouches(r Replica, peer uint64, end logstore.Position) bool {
 // have replaced r, one that vouches may itself be an old disk, and counts in r's place. And the lost ones, with those that do not
 // vouch, must make no majority either: only a majority is sure to know of a later move. See [pb.Range.Retired] for the ids.
 func (t *Tracker) coversEveryQuorum(r Replica, vouches func(peer uint64) bool) bool {
-	for _, members := range r.possibleMembers() {
+	for _, members := range t.possibleMembers(r) {
 		for _, voters := range [][]uint64{members.OldVoters(), members.NewVoters()} {
 			var old, silent, lost int
 			for _, id := range voters {

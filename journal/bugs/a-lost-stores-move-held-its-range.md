@@ -1,0 +1,8 @@
+# A move that only a lost store had kept its range from electing a leader
+
+**What happened.** A restarted replica heard from a peer of a move that was in that peer's log alone. That store was then lost, and so was the move's target.
+The replica waited for a quorum of the move for ever, though two of its range's three voters were up. `rangefeed recover ranges` rightly found nothing to recover. One of 6,000 seeds of the simulation met this.
+
+**The fix.** A replica ignores the move of a peer that is lost. It would have done the same after one more restart, which forgets the answer.
+
+**Tests.** `TestAMoveThatOnlyALostStoreHadHoldsNoRange`.
