@@ -66,3 +66,32 @@ func TestDirectoriesThatDoNotBelongTogetherAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreGoesOnFromTheLastStartThatAnyDiskKnowsOf(t *testing.T) {
+	for _, c := range []struct{ own, seenByPeer, want uint64 }{{7, 5, 8}, {1, 5, 6}, {0, 0, 2}} {
+		list := offers()
+		list[0].Join.LastIncarnation, list[0].Join.Token, list[1].Record.Peers[0].Incarnation = c.own, 1, c.seenByPeer
+		p, err := From(list)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := roster.Join(p.Roster, list[0].Join, roster.Known{}); err != nil || got.Incarnation != c.want || !roster.Find(p.Roster, 1).Reachable() {
+			t.Errorf("%+v: got %v, %v", c, got, err)
+		}
+	}
+}
+
+// The earlier release saved no notes, and kept what a store had heard only beside its data.
+func TestALaterDiskOfTheEarlierReleaseIsRefusedUntilEitherStoreIsStopped(t *testing.T) {
+	list := offers()
+	later := list[1]
+	later.Notes, later.Join.DiskMemory, later.Record.Peers[0].Synced = nil, &pb.Memory{Timestamp: 400}, 11
+	if _, err := From(list); err == nil || !strings.Contains(err.Error(), "stop the one that you can do without") {
+		t.Fatalf("got %v", err)
+	}
+	for i, kept := range list {
+		if p, err := From([]*pb.StoreOffer{kept}); err != nil || !slices.Contains(p.Missing, list[1-i].Join.StoreId) {
+			t.Errorf("store %d alone gives %+v, %v", kept.Join.StoreId, p, err)
+		}
+	}
+}

@@ -12,7 +12,8 @@ import (
 // long their logs are. To wait for those logs would be to wait for a learner, which never campaigns.
 //
 // A move that a later term's commit has passed over will never be committed. Its learner may have been destroyed since, and could not vouch.
-// What a lost store has said of its log does not count either, just as if it had been lost before it could answer.
+// Nor does a move count that only lost stores have reported, if it has no quorum without the lost. No wait could settle that one, so r
+// goes on as if they had been lost before they could answer. A move that still has a quorum counts, since its voters may hold later commits.
 func (t *Tracker) possibleMembers(r Replica) []*pb.Range {
 	latest, appliedTerm := r.latestMembers(), max(r.State.appliedTerm, r.AppliedTerm)
 	possible := []*pb.Range{latest}
@@ -22,8 +23,9 @@ func (t *Tracker) possibleMembers(r Replica) []*pb.Range {
 		}
 	}
 	add(r.ProposedJoint, r.Log.End().Term)
+	remains := func(id uint64) bool { return !t.Lost(pb.StoreOf(id)) }
 	for _, l := range r.State.logs {
-		if !t.Lost(pb.StoreOf(l.peer)) {
+		if remains(l.peer) || l.proposedJoint != nil && l.proposedJoint.HasQuorum(remains) {
 			add(l.proposedJoint, l.lastTerm)
 		}
 	}
