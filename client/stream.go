@@ -53,6 +53,7 @@ type stream struct {
 	own          atomic.Bool // It does not use the shared connection.
 	stuckFor     int         // Heartbeats since the last checkpoint or row.
 	ended        bool
+	lateness     lateness
 	hadRows      bool          // Since the last heartbeat.
 	probing      chan struct{} // Holds a token while other nodes are being asked.
 }
@@ -162,6 +163,9 @@ func (s *stream) next() (Batch, error) {
 		if s.hadRows || m.GetCheckpoint() != nil {
 			s.stuckFor = 0
 		}
+		if c := m.GetCheckpoint(); c != nil && !s.conn.snapshot && s.lateness.due(Timestamp(c.GetTs()), time.Now()) {
+			s.leaveIfTrailing()
+		}
 		if h := m.GetHeartbeat(); h != nil {
 			// A snapshot that brings rows needs nothing of the node's checkpoint.
 			if !s.hadRows {
@@ -181,9 +185,7 @@ func (s *stream) next() (Batch, error) {
 // are further on. A node cut off from the stores is then left, while a
 // checkpoint that is stuck everywhere causes no reconnects.
 func (s *stream) leaveIfBehind(checkpoint Timestamp) {
-	select {
-	case s.probing <- struct{}{}:
-	default:
+	if len(s.probing) > 0 {
 		return
 	}
 	better := func(nodes []captureNode) bool {
@@ -195,9 +197,22 @@ func (s *stream) leaveIfBehind(checkpoint Timestamp) {
 	s.stuckFor++
 	mayBeProxy := s.advertised != s.address || s.conn.client.cfg.Route == RouteListed
 	redial := mayBeProxy && (s.stuckFor < redialEvery || s.stuckFor%redialEvery == 0)
+	s.probe(errBehind, func() bool {
+		nodes, _ := s.conn.client.survey(s.ctx, s.conn.keys, s.conn.silence, better)
+		return better(nodes) || redial && s.findAnother(checkpoint)
+	})
+}
+
+// probe asks other nodes in the background, unless that is under way already, and fails the stream if they are better.
+func (s *stream) probe(why error, better func() bool) {
+	select {
+	case s.probing <- struct{}{}:
+	default:
+		return
+	}
 	s.conn.tasks.Go(func() {
-		if nodes, _ := s.conn.client.survey(s.ctx, s.conn.keys, s.conn.silence, better); better(nodes) || redial && s.findAnother(checkpoint) {
-			s.fail(errBehind)
+		if better() {
+			s.fail(why)
 		}
 		<-s.probing
 	})
