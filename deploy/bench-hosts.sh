@@ -29,6 +29,7 @@ Sizes:
   --capture-hosts N      (one for each shard)
   --capture-disk SIZE    for each capture node (3GiB)
   --consumer-hosts N     that the three consumers share (one for each shard, and at most 3)
+  --commit PROTOCOL      sequenced or two-phase (as the cluster tells its writers)
   --stock                write through TiKV's Go client
   --busy-retry-ms N      begin again so soon after a refusal
   --generators N         (one for each 8,000 commits a second, and as many on every load host)
@@ -66,7 +67,7 @@ ceil() { echo $((($1 + $2 - 1) / $2)); }
 commas() { local IFS=,; echo "$*"; }
 
 read_arguments() {
-	list='' me='' data='' out='' binary=$(dirname "$0")/../bin/rangefeed show=0 profile=0 capture_disk=3GiB
+	list='' me='' commit='' data='' out='' binary=$(dirname "$0")/../bin/rangefeed show=0 profile=0 capture_disk=3GiB
 	stores=0 stores_per_host=4 stores_per_rack=8 ranges_per_store=375 rate_per_store=625
 	control_hosts=3 shards=0 capture_hosts=0 consumer_hosts=0 generators=0
 	warm_up=10 steady=60 stall=0 peak=0 surge=60 stock=0 busy_retry_ms=0 splits=0 locks=0 lost_rack=0 set_up=300 give_up=30
@@ -294,6 +295,7 @@ start_parts() {
 	for ((i = 0; i < generators; i++)); do
 		((index == first_load + i % load_hosts)) || continue
 		local mischief=(--busy-retry "${busy_retry_ms}ms")
+		[[ ! $commit ]] || mischief+=(--commit "$commit")
 		((!stock)) || mischief+=(--stock)
 		((!peak)) || mischief+=(--surge "${window[2x-peak]}=$((2 * peak))" --surge "${window[3x-peak]}=$((3 * peak))")
 		((!splits || i != 0)) || mischief+=(--splits "${window[splits]}")
