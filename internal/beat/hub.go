@@ -27,6 +27,7 @@ type Hub struct {
 	mu       sync.Mutex
 	schedule Schedule
 	next     *Ticket
+	latest   timestamp.TS
 	// needed is the latest beat that followed a client's timestamp, and demanded says that the next will.
 	needed   timestamp.TS
 	demanded bool
@@ -65,8 +66,15 @@ func (h *Hub) Stamped(count int) {
 	})
 }
 
-// Hurry is [Schedule.Hurry].
-func (h *Hub) Hurry(pace pb.Pace) { h.change(func() { h.schedule.Hurry(pace) }) }
+// Hurry is [Schedule.Hurry]. It takes the store's latest fence, and does nothing if a later beat is on its way there.
+// Otherwise each beat that came late to one store would bring all stores another, just when they have least time for it.
+func (h *Hub) Hurry(pace pb.Pace, latest timestamp.TS) {
+	h.change(func() {
+		if latest >= h.latest {
+			h.schedule.Hurry(pace)
+		}
+	})
+}
 
 // Next returns a ticket for a beat whose timestamp has yet to be taken. It takes the store's latest fence.
 func (h *Hub) Next(latest timestamp.TS) (t *Ticket) {
@@ -127,10 +135,10 @@ func (h *Hub) beat(ctx context.Context) {
 		return
 	}
 	t.Beat = &pb.Beat{Timestamp: taken, Pace: pace, NextMicros: uint32(next.Microseconds())}
-	if demanded {
-		h.change(func() {
-			h.needed = timestamp.TS(taken.Last)
+	h.change(func() {
+		if h.latest = timestamp.TS(taken.Last); demanded {
+			h.needed = h.latest
 			h.serveLatecomersLocked()
-		})
-	}
+		}
+	})
 }

@@ -47,6 +47,22 @@ func Gap(pace pb.Pace, stores int) time.Duration {
 	}
 }
 
+const (
+	// minPatience is well under the time in which another node becomes the oracle. So in a small
+	// cluster, the parts that a dead oracle has left in doubt are settled before its successor serves.
+	minPatience, maxPatience = 150 * time.Millisecond, time.Second
+	patiencePerStore         = 1500 * time.Microsecond
+)
+
+// Patience returns how late the oracle's messages may be before a store gives up on them. It grows with
+// the cluster, since one of many stores is always late, and it costs more when many give up at once.
+func Patience(stores int) time.Duration {
+	return min(max(time.Duration(stores)*patiencePerStore, minPatience), maxPatience)
+}
+
+// Allowance returns how much more patience a cluster has than a small one.
+func Allowance(stores int) time.Duration { return Patience(stores) - minPatience }
+
 // A Schedule says when the next beat is due. Its times count from any fixed moment.
 // It reads no clock, and is not safe for concurrent use. The zero value is at rest.
 type Schedule struct {

@@ -78,7 +78,7 @@ func (s beatService) hearBeatRequests(stream pb.Beats_FollowServer, tickets chan
 			return err
 		}
 		if req.Hurry != pb.Pace_PACE_RESTING {
-			s.beats.Hurry(req.Hurry)
+			s.beats.Hurry(req.Hurry, timestamp.TS(req.After))
 			continue
 		}
 		if err := s.refuseWrittenOff(req.StoreId); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/beat"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -302,7 +303,7 @@ func TestASilentSessionIsGivenUpAndLeavesOnlyItsSentVotesInDoubt(t *testing.T) {
 		return silence
 	}
 	silence := silenceOf(0)
-	if voted := s.Close(); silence > 2*minSilence || len(voted) == 0 || len(voted) >= s.Pending() || !errors.Is(s.Admit(w.now), ErrNoSession) {
+	if voted := s.Close(); silence > 2*beat.Patience(1) || len(voted) == 0 || len(voted) >= s.Pending() || !errors.Is(s.Admit(w.now), ErrNoSession) {
 		t.Fatalf("after %s, %d votes are in doubt and %d unsent", silence, len(voted), s.Pending())
 	}
 	unsent := s.Pending()

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/beat"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
-	// A session is given up after a silence of silenceFactor times the longest recent one, within these bounds. The least
-	// is well under the time in which another node becomes the oracle, so parts in doubt are settled before that one serves.
-	minSilence, maxSilence, silenceFactor = 150 * time.Millisecond, 3 * time.Second, 3
+	// A session is given up after a silence of silenceFactor times the longest recent one,
+	// but of at least [beat.Patience] and at most maxSilence.
+	maxSilence, silenceFactor = 3 * time.Second, 3
 	// A vote that could not be sent for so long never is. That outlasts a failover.
 	maxUnsent = time.Second
 )
@@ -24,6 +25,9 @@ var (
 // A Session is a store's end of its sessions with the oracle, one after another. T is what the store keeps with a vote.
 // The zero value has no session.
 type Session[T any] struct {
+	// Stores is the size of the cluster. The caller keeps it up to date.
+	Stores int
+
 	open   bool
 	window int
 	// Parts are admitted until graceUntil without a session, since the next one is likely to open soon.
@@ -193,5 +197,5 @@ func (s *Session[T]) Silent(now time.Duration) bool {
 }
 
 func (s *Session[T]) patience(now time.Duration) time.Duration {
-	return min(max(silenceFactor*s.silences.get(now), minSilence), maxSilence)
+	return min(max(silenceFactor*s.silences.get(now), beat.Patience(s.Stores)), maxSilence)
 }

@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	// A beat is given up once it is twice as late as beats have lately been, within these bounds.
-	// The lower grows with the cluster, since a beat must reach all stores.
-	// Even at rest, that is no later than a silent oracle is replaced.
-	minBeatSlack, maxBeatSlack = timestampHedge, 150 * time.Millisecond
+	// A beat is given up once it is twice as late as beats have lately been, but at least minBeatSlack and at most
+	// [beat.Patience]. The lower bound grows with the cluster, since a beat must reach all stores.
+	minBeatSlack = timestampHedge
 	// A late beat is forgotten slackFade times as slowly as time passes.
 	slackFade = 100
 )
@@ -27,12 +26,14 @@ type Fences struct {
 	link    *Link
 	pace    atomic.Int32 // A pb.Pace that the oracle need not be asked for.
 	hurried chan struct{}
+	latest  atomic.Uint64 // Only Run sets it.
 
 	// These belong to Run.
-	take   func(fence timestamp.TS, next time.Duration)
-	latest timestamp.TS
-	slack  time.Duration
-	next   time.Duration // The longest wait that the latest beat has promised.
+	take    func(fence timestamp.TS, next time.Duration)
+	slack   time.Duration
+	next    time.Duration // The longest wait that the latest beat has promised.
+	counted *View
+	count   int
 }
 
 // Fences returns a supply that works while its Run does.
@@ -55,18 +56,17 @@ func (f *Fences) Need(pace pb.Pace) {
 // Each fence is taken from the oracle after the call for the one before has returned.
 func (f *Fences) Run(ctx context.Context, take func(fence timestamp.TS, next time.Duration)) {
 	for f.take = take; ; {
-		view, _ := f.link.View()
-		stores, began := len(view.StoreAddresses()), time.Now()
+		stores, began := f.stores(), time.Now()
 		gap := beat.Gap(pb.Pace_PACE_BUSY, stores)
-		var err error
-		if f.latest, err = f.link.Timestamp(ctx); err != nil {
+		fence, err := f.link.Timestamp(ctx)
+		if err != nil {
 			return
 		}
-		take(f.latest, gap)
+		f.latest.Store(uint64(fence))
+		take(fence, gap+beat.Allowance(stores))
 		if c := f.link.preferred.Load(); c.oracle.Load() {
-			light := beat.Gap(pb.Pace_PACE_LIGHT, stores)
-			f.next = max(f.next, light)
-			f.follow(ctx, c, min(max(light, minBeatSlack), maxBeatSlack))
+			f.next = max(f.next, beat.Gap(pb.Pace_PACE_LIGHT, stores))
+			f.follow(ctx, c)
 		}
 		sleep.For(ctx, gap-time.Since(began))
 	}
@@ -74,12 +74,13 @@ func (f *Fences) Run(ctx context.Context, take func(fence timestamp.TS, next tim
 
 // follow takes one control node's beats until one fails or is overdue. It does not hurry the
 // first, or one store with a bad link would keep all from resting.
-func (f *Fences) follow(ctx context.Context, c *control, leastSlack time.Duration) {
+func (f *Fences) follow(ctx context.Context, c *control) {
 	var helper sync.WaitGroup
 	defer helper.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	overdue := time.AfterFunc(f.next+max(f.slack, leastSlack), cancel)
+	c.reign.add(ctx, cancel)
+	overdue := time.AfterFunc(f.next+boundSlack(f.slack, f.stores()), cancel)
 	defer overdue.Stop()
 	stream, err := pb.NewBeatsClient(c.conn).Follow(ctx)
 	if err != nil {
@@ -93,24 +94,37 @@ func (f *Fences) follow(ctx context.Context, c *control, leastSlack time.Duratio
 	}
 	helper.Go(func() { f.sendHurries(ctx, send) })
 	for {
-		began, req := time.Now(), &pb.BeatRequest{After: uint64(f.latest)}
+		began, req := time.Now(), &pb.BeatRequest{After: f.latest.Load()}
 		req.StoreId, req.DelayMicros = f.link.delay.Load().encode()
 		send(req)
 		b, err := stream.Recv()
-		took := time.Since(began)
-		f.slack = min(max(f.slack-took/slackFade, 2*(took-f.next), leastSlack), maxBeatSlack)
+		took, stores := time.Since(began), f.stores()
+		f.slack = boundSlack(max(f.slack-took/slackFade, 2*(took-f.next)), stores)
 		if err != nil {
 			return
 		}
 		fence, err := f.link.accept(c, b.Timestamp)
-		if err != nil || fence <= f.latest {
+		if err != nil || uint64(fence) <= f.latest.Load() {
 			return
 		}
-		f.latest, f.next = fence, time.Duration(b.NextMicros)*time.Microsecond
+		f.latest.Store(uint64(fence))
+		f.next = time.Duration(b.NextMicros) * time.Microsecond
 		overdue.Reset(f.next + f.slack)
 		f.pace.Store(int32(b.Pace))
-		f.take(fence, f.next)
+		f.take(fence, f.next+beat.Allowance(stores))
 	}
+}
+
+func boundSlack(slack time.Duration, stores int) time.Duration {
+	return min(max(slack, minBeatSlack, beat.Gap(pb.Pace_PACE_LIGHT, stores)+beat.Allowance(stores)), beat.Patience(stores))
+}
+
+// stores returns the size of the cluster, which it counts once for each view.
+func (f *Fences) stores() int {
+	if view, _ := f.link.View(); view != f.counted {
+		f.counted, f.count = view, len(view.StoreAddresses())
+	}
+	return f.count
 }
 
 func (f *Fences) sendHurries(ctx context.Context, send func(*pb.BeatRequest)) {
@@ -118,7 +132,7 @@ func (f *Fences) sendHurries(ctx context.Context, send func(*pb.BeatRequest)) {
 		select {
 		case <-f.hurried:
 			if pace := pb.Pace(f.pace.Load()); pace != pb.Pace_PACE_RESTING { // Else the beat has come meanwhile.
-				send(&pb.BeatRequest{Hurry: pace})
+				send(&pb.BeatRequest{Hurry: pace, After: f.latest.Load()})
 			}
 		case <-ctx.Done():
 			return

@@ -57,6 +57,9 @@ func (l *Link) OpenSession(ctx context.Context, mayRelay bool, giveUp <-chan str
 		}
 	}
 	wg.Wait()
+	if first != nil {
+		first.control.reign.add(first.stream.Context(), first.end)
+	}
 	return first
 }
 

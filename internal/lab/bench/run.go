@@ -24,8 +24,8 @@ const (
 	localSamples   = 4_000_000 // In one process there is no file to keep small.
 	// One generator's mutex serves about this many commits a second with ease.
 	ratePerGenerator = 30_000
-	// With more stores its messages are smaller, and each commit costs it more.
-	storesPerGenerator = 25
+	// With more stores its messages are smaller, and each commit costs it more, until each has messages of its own.
+	storesPerGenerator, unbatchedRatePerGenerator = 25, 2000
 	warmUpSeconds      = 3
 	minPartSeconds     = 3
 )
@@ -193,7 +193,7 @@ func (st *stage) layOut(sc Scenario) result.Plan {
 		}
 		st.consumers = append(st.consumers, c)
 	}
-	return result.Plan{Seconds: at, Traffic: st.cfg.Traffic, Generators: max(st.cfg.Generators, (st.cfg.Rate+ratePerGenerator-1)/ratePerGenerator, st.cfg.Local.Stores/storesPerGenerator), MaxSamples: localSamples}
+	return result.Plan{Seconds: at, Traffic: st.cfg.Traffic, Generators: max(st.cfg.Generators, (st.cfg.Rate+ratePerGenerator-1)/ratePerGenerator, min(st.cfg.Local.Stores/storesPerGenerator, st.cfg.Rate/unbatchedRatePerGenerator)), MaxSamples: localSamples}
 }
 
 func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err error) {

@@ -220,6 +220,9 @@ func (t *Tracker) forget(p *part, reply any, err error) {
 	}
 }
 
+// SetClusterSize says how many stores there are.
+func (t *Tracker) SetClusterSize(stores int) { t.session.Stores = stores }
+
 // Flush sends the turn's votes. No read or watermark has passed the highest fence, so that is their floor.
 func (t *Tracker) Flush() {
 	if m := t.session.Flush(t.clock.HighestFence, t.clock.Now); m != nil {

@@ -21,7 +21,11 @@ const (
 
 // patience is how long a peer may be silent before it is suspected.
 func (s *Set) patience(p *Peer) time.Duration {
-	return max(min(MinSuspectAfter+2*p.silences.get(), SuspectAfter), min(patienceFactor*s.usualEcho, maxPatience))
+	return max(min(MinSuspectAfter+2*p.silences.get(), SuspectAfter), s.leastPatience())
+}
+
+func (s *Set) leastPatience() time.Duration {
+	return min(max(patienceFactor*s.usualEcho, MinSuspectAfter), maxPatience)
 }
 
 // Alive reports whether a replica's store is this one, or is not suspected.

@@ -15,12 +15,14 @@ import (
 // yet a commit never waits longer for a dead store to be missed: its timestamp brings a fence at once.
 
 const (
-	// probeInterval is how long a peer may be silent, or a fence overdue, before an echo is asked for.
-	probeInterval = 100 * time.Millisecond
 	// restingSilence is how long a peer that owes nothing counts as silent. It is the usual silence
 	// that patience allows for, so such a peer has MinSuspectAfter plus restingSilence to answer a fence.
 	restingSilence = 2 * clock.TickInterval
 )
+
+// probeInterval is how long a peer may be silent, or a fence overdue, before an echo is asked for. That is half of
+// the least patience, so it grows when all peers are slow. More probes would then only make them slower.
+func (s *Set) probeInterval() time.Duration { return s.leastPatience() / 2 }
 
 // A debt is what a peer has been asked to show.
 type debt struct {
@@ -60,7 +62,7 @@ func (s *Set) NextRound() uint64 { return s.Probe.Round + 1 }
 // this store has exchanged that fence already.
 func (s *Set) ProbeFence(fence timestamp.TS) {
 	s.Probe = support.Probe{Round: s.NextRound(), Fence: fence}
-	s.fenceDue, s.probeAt = 0, s.clock.Now+probeInterval
+	s.fenceDue, s.probeAt = 0, s.clock.Now+s.probeInterval()
 	if rest := s.clock.FenceGap - restingSilence; rest > 0 {
 		s.fenceDue, s.probeAt = s.clock.Now+s.clock.FenceGap, s.probeAt+rest
 	}
@@ -88,7 +90,7 @@ func (s *Set) ProbeVoters(desc *pb.Range) {
 // ask has a peer echo the next round at once.
 func (s *Set) ask(p *Peer) {
 	s.roundWanted, p.out.urgent = true, true
-	p.askedRound, p.askAgainAt = s.NextRound(), s.clock.Now+probeInterval
+	p.askedRound, p.askAgainAt = s.NextRound(), s.clock.Now+s.probeInterval()
 }
 
 // RestUntil returns when the next fence is due, if no peer needs watching until then, and otherwise 0.
@@ -106,7 +108,7 @@ func (s *Set) probeIfDue() {
 	now := s.clock.Now
 	fenceless := now >= s.probeAt
 	if fenceless {
-		s.roundWanted, s.probeAt = true, now+probeInterval
+		s.roundWanted, s.probeAt = true, now+s.probeInterval()
 	}
 	for _, p := range s.all {
 		if !p.Active {
@@ -116,7 +118,7 @@ func (s *Set) probeIfDue() {
 		if answered && !p.Suspected {
 			p.Excuse(min(now, s.fenceDue) - restingSilence)
 		}
-		silent := now-p.HeardAt >= probeInterval
+		silent := now-p.HeardAt >= s.probeInterval()
 		lacksEcho := p.awaited || !answered && p.Vouched >= p.owed.Fence
 		switch {
 		case fenceless:

@@ -24,6 +24,7 @@ const (
 // would slow it further. The median is not moved by the few locks that need pushing.
 type age struct {
 	time.Duration
+	least     time.Duration
 	lives     []time.Duration
 	periodEnd time.Duration
 	// callTime is how long the slowest calls of pushes have taken of late. The checkpoint follows those, and not the mean.
@@ -56,6 +57,6 @@ func (a *age) tick(now, elapsed time.Duration) {
 		usual = min(a.lives[len(a.lives)/2], maxAge)
 	}
 	// It falls by degrees, since a period in which few locks end may be a stall.
-	a.Duration = min(max(time.Duration(ageFactor*float64(usual)), a.Duration*3/4, minAge), maxAge)
+	a.Duration = min(max(time.Duration(ageFactor*float64(usual)), a.Duration*3/4, minAge, a.least), maxAge)
 	a.lives, a.periodEnd = a.lives[:0], now+period
 }

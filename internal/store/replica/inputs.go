@@ -113,7 +113,11 @@ func (h *Host) Parted() { h.parting.Recorded() }
 func (h *Host) LearnAbsences(s *pb.StoreInfo) { h.parting.Learn(s) }
 
 // SetClusterSize says how many stores there are.
-func (h *Host) SetClusterSize(stores int) { h.watermarks.setClusterSize(stores) }
+func (h *Host) SetClusterSize(stores int) {
+	h.watermarks.setClusterSize(stores)
+	h.pushes.parts.SetClusterSize(stores)
+	h.pushes.pusher.SetClusterSize(stores)
+}
 
 // SetGoneStores says which stores control has removed for good. The host ignores their
 // frames, and forgets each once no range here names it. It must remember all other
