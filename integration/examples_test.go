@@ -74,6 +74,14 @@ func TestExamples(t *testing.T) {
 		sameRows(t, l.scan(t, "count/", l.now(t)), map[string]string{"count/loads": "2"})
 	})
 
+	t.Run("java with Transaction.java", func(t *testing.T) {
+		classes := t.TempDir()
+		path := classes + ":" + outside.Fetched("tikv", "*")
+		start(t, exec.Command("javac", "-proc:none", "-cp", path, "-d", classes, "../examples/java/Transaction.java", "testdata/Conflict.java")).expectExit(t, 0, "")
+		start(t, exec.Command("java", "-cp", path, "Conflict", strings.Join(l.ControlAddrs(), ","))).expectExit(t, 0, "retryable: true")
+		sameRows(t, l.scan(t, "dock/", l.now(t)), map[string]string{"dock/1": "first"})
+	})
+
 	t.Run("warehouse", func(t *testing.T) {
 		dir := t.TempDir()
 		load := func(want string) {
