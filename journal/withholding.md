@@ -25,7 +25,20 @@ Every destination gets the whole value beside the typed columns. So a driver's p
 
 YAML reads `where: ! value.private` as a tag and `value.private`, which sent exactly the rows that were to be withheld. The parsed node keeps no sign of the tag, so the file's text is searched for it.
 
-A plain hash of a phone number can be reversed by trying all numbers, so `hash` has a secret. For the same reason a close deletes the digests of whole values.
-Those of open periods are in the sink's own tables, as is the digest in a position's history.
+A plain hash of a phone number can be reversed by trying all numbers, so `hash` has a secret.
+
+## Digests of whole values
+
+A position has digests of its last few seconds' whole values, and so had PostgreSQL's audits and sums of open periods. On a quiet table, a reader who sees the rest of a row could try all 10,000 PINs against one. A test found the stores' own digest in the progress.
+
+| Option | Result |
+|---|---|
+| Store only the counts | Rejected. A restored cluster with as many other changes would pass, and a bill would be less well proved |
+| Have capture nodes encrypt the digests | Rejected. A client that merges shards adds them up itself, and a restored cluster or a standby would need the original's secret |
+| Keep a key for each sink in control | Rejected. A restore of control could lose the key, just when the position is needed |
+| **Encrypt them with `RANGEFEED_MASK_KEY`** | Chosen. The cost is that `omit`, `keep` and `where` need the secret too |
+
+Histories are sealed where they leave the client and opened where they return to it, so every destination, dead letter and load is covered by one wrapper. One without a tag is read as before.
+A fixed pad would not do, since the difference between two stored sums would be one commit's digest. So the pad comes from an HMAC of the digest, which also shows a wrong secret.
 
 **Tests.** `TestWhatIsWithheldAppearsNowhere` searches the files of each real destination, and the sinks' logs.

@@ -18,9 +18,10 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 )
+
+const maskKey = "--mask-key=0123456789abcdef"
 
 func get(t testing.TB, url string) string {
 	answer, err := http.Get(url)
@@ -111,7 +112,7 @@ func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 			t.Parallel()
 			d, logs := start(t), ""
 			args := func(rules string) []string {
-				return append([]string{kind, "--name", kind, "--dead-letter", "--mask-key=0123456789abcdef", "--tables", tablesFile(t, `tables: {loads: {pattern: "`+kind+`/{id}", `+rules+`,
+				return append([]string{kind, "--name", kind, "--dead-letter", maskKey, "--tables", tablesFile(t, `tables: {loads: {pattern: "`+kind+`/{id}", `+rules+`,
   mask: {value.card: last4, value.email: hash}, where: 'value.status != "draft" && int(value.weight ?? 1) > 0', columns: {miles: bigint, card: text}}}`)}, d.flags...)
 			}
 			sync := func() {
@@ -162,7 +163,7 @@ func TestAKeyOfNoTableIsBilledOnceItHasOneThatWithholds(t *testing.T) {
 	t.Parallel()
 	l, url := startLab(t), outside.StartPostgres(t).URL
 	run := func(more string, flags ...string) process {
-		return l.start(t, append([]string{"postgres", "--name=postgres", "--url", url, "--history", "--period=1s", "--dead-letter", "--until", l.now(t).Add(time.Second).String(),
+		return l.start(t, append([]string{"postgres", "--name=postgres", maskKey, "--url", url, "--history", "--period=1s", "--dead-letter", "--until", l.now(t).Add(time.Second).String(),
 			"--tables", tablesFile(t, `tables: {loads: {pattern: "load/{id}", omit: [value.phone]}`+more+`}`)}, flags...)...)
 	}
 	const stops = `, stops: {pattern: "load/{id}/stop/{n}", keep: [value.city]}`
@@ -185,24 +186,47 @@ func TestAKeyOfNoTableIsBilledOnceItHasOneThatWithholds(t *testing.T) {
 
 func TestNoDigestConfirmsAGuessAtAWithheldField(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A sink's progress can confirm a guess at a withheld field", "has the digest of the whole value") {
-		return
-	}
 	l, url := startLab(t), outside.StartPostgres(t).URL
 	conn := connect(t, url)
-	l.start(t, "postgres", "--name=pins", "--url", url, "--tables", tablesFile(t, `tables: {loads: {prefix: load/, omit: [value.pin]}}`)).says("copying")
-	for range 1000 { // A position has only the changes that are not yet settled.
+	run := func(flags ...string) process {
+		return l.catchUp(t, append([]string{"postgres", "--name=pins", "--url", url, "--history", "--period=1s", "--dead-letter",
+			"--tables", tablesFile(t, `tables: {loads: {prefix: load/, omit: [value.pin], columns: {miles: bigint}}}`)}, flags...)...)
+	}
+	audit := func(from, until client.Timestamp) client.Sum {
+		whole, err := l.feed.Audit(t.Context(), from, until, client.Keys{})
+		must(t, err)
+		return whole
+	}
+	run().exits(2, "set RANGEFEED_MASK_KEY")
+	run(maskKey).exits(0, "")
+	l.awaitNextSecond(t)
+	l.commit(t, "load/misfit", `{"miles":"far","pin":1234}`) // Its dead letter keeps the periods open, and their audits stored.
+	l.awaitNextSecond(t)
+	var position timeline.Position
+	for position.Older.Sum.Count == 0 { // A position has only the changes of its last few seconds.
 		l.commit(t, "load/1", `{"pin":1234}`)
-		time.Sleep(50 * time.Millisecond)
+		run(maskKey).exits(0, "")
 		var history string
-		must(t, conn.QueryRow(t.Context(), `SELECT coalesce(progress->>'history', '') FROM pins_progress`).Scan(&history))
-		position, _ := timeline.Parse(history)
-		if position.Older.Sum.Count == 0 {
-			continue
-		}
-		whole, err := l.feed.Audit(t.Context(), position.Older.From, position.TS, client.Keys{})
-		if must(t, err); position.Older.Sum.Digest == whole.Digest {
-			t.Fatal("the progress has the digest of the whole values")
+		err := conn.QueryRow(t.Context(), `SELECT split_part(progress->>'history', '.', 1) FROM pins_progress`).Scan(&history)
+		must(t, err)
+		position, err = timeline.Parse(history)
+		must(t, err)
+	}
+	for _, w := range []timeline.Window{position.Older, position.Newer} {
+		if whole := audit(w.From, position.TS); w.Sum.Count != whole.Count || w.Sum.Digest == whole.Digest {
+			t.Errorf("the progress has %v, want the count but not the digest of the whole values, %v", w.Sum, whole)
 		}
 	}
+
+	var start time.Time
+	var audited, applied, excess uint64
+	must(t, conn.QueryRow(t.Context(), `SELECT period_start, a.digest, s.digest FROM pins_audits a JOIN pins_period_sums s USING (period_start)
+		WHERE a.count > 0 ORDER BY period_start LIMIT 1`).Scan(&start, &audited, &applied))
+	from := client.LastBefore(start)
+	must(t, conn.QueryRow(t.Context(), `SELECT values_digest FROM pins_state_sums WHERE name = '.withheld' AND ts = $1 AND partition = 0`, int64(from)).Scan(&excess))
+	if whole := audit(from, client.LastBefore(start.Add(time.Second))); audited == whole.Digest || applied+excess == whole.Digest {
+		t.Error("the sums of an open period give the digest of the whole values")
+	}
+	run(maskKey+"0").exits(1, "another RANGEFEED_MASK_KEY")
+	run(maskKey).exits(0, "")
 }

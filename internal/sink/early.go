@@ -97,15 +97,15 @@ func (g *earlyGuard) checkEarly(ctx context.Context, w Writer, p Progress, sibli
 	if err != nil {
 		return err
 	}
-	current, end := client.TimelineOf(now.history), min(now.ts, *cmp.Or(g.cfg.Until, &now.ts))
-	if current == "" || current != client.TimelineOf(p.History) {
+	current, end := timelineOf(now.history), min(now.ts, *cmp.Or(g.cfg.Until, &now.ts))
+	if current == "" || current != timelineOf(p.History) {
 		if err := g.checkEarlyOf(ctx, w, g.cfg.Keys.Partition, p, end); err != nil {
 			return err
 		}
 	}
 	for _, i := range slices.Sorted(maps.Keys(siblings)) {
 		s := siblings[i]
-		if s.history == "" || client.TimelineOf(s.history) == current {
+		if s.history == "" || timelineOf(s.history) == current {
 			continue
 		}
 		err := g.checkEarlyOf(ctx, w, client.Partition{Index: i, Of: g.cfg.Keys.Partition.Of}, Progress{Checkpoint: s.checkpoint, History: s.history}, end)

@@ -26,7 +26,7 @@ func (s *partitions) checkPositions(ctx context.Context, p Progress) (Progress, 
 	if err != nil || current != s.timeline {
 		return p, errNewTimeline
 	}
-	if client.TimelineOf(p.History) != current {
+	if timelineOf(p.History) != current {
 		err := s.source.checkPosition(ctx, p.Checkpoint, p.History)
 		if last := s.stored.Load(); isBelowHorizon(err, p.Checkpoint) && (last == nil || !last.Loading && last.Checkpoint == p.Checkpoint) {
 			return p, nil // This commit has nothing from the feed, which will say so if anything is still to be read.
@@ -76,5 +76,5 @@ func (s *partitions) currentTimeline(ctx context.Context) (string, error) {
 		return "", nil
 	}
 	now, err := s.source.freshPosition(ctx)
-	return client.TimelineOf(now.history), err
+	return timelineOf(now.history), err
 }

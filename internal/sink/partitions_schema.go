@@ -34,6 +34,9 @@ func (s *partitions) checkSibling(partition uint32, theirs Progress) error {
 	if err := cmp.Or(s.checkSettings(theirs, mayCorrect), s.checkLeftBehind(partition, theirs)); err != nil {
 		return err
 	}
+	if _, err := openHistory(s.needs.Tables.Secret, theirs.History); err != nil { // Partitions check each other's positions and sums.
+		return err
+	}
 	if len(s.found) < int(s.cfg.Keys.Partition.Of)-1 {
 		return nil
 	}

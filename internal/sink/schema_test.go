@@ -92,7 +92,7 @@ func TestCorrectionOutlivesASiblingThatAwaitsItsRestart(t *testing.T) {
 		s := (&memory{tables: parse(t, `t: {prefix: t/, columns: {amount: "bigint from value.`+source+`"}}`)}).Needs().Schema
 		return Progress{Version: ProgressVersion}.adopt(s, true, nil)
 	}
-	r := &partitions{job: &job{schema: loading("amount").Schema}, stored: new(lastStored), owner: new(ownership), loads: new(loads)}
+	r := &partitions{job: &job{needs: new(memory).Needs(), schema: loading("amount").Schema}, stored: new(lastStored), owner: new(ownership), loads: new(loads)}
 	sibling := loading("net")
 	for _, r.loads.adopted = range []bool{false, true} {
 		if err := r.checkSibling(0, sibling); err != nil {

@@ -41,7 +41,7 @@ const waitReportInterval = 2 * loadReportInterval
 // A source asks the cluster about the sink's keys and positions. It has no state.
 type source struct {
 	Feed
-	read   func(context.Context, client.Options) (reader, error)
+	read   readFunc
 	keys   client.Keys
 	log    *slog.Logger
 	tables *tables.Set

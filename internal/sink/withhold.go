@@ -24,7 +24,7 @@ func (j *job) readsBefore() bool {
 // withhold returns what the destination may see of some rows or changes, in their own memory.
 // A row that stops matching its table's filter is deleted, and one that begins to match is new.
 func (j *job) withhold(changes []client.Change, w Writer) []client.Change {
-	if !slices.ContainsFunc(j.needs.Tables.Tables, (*tables.Table).Withholds) {
+	if !j.needs.Tables.Withholds() {
 		return changes
 	}
 	audited, isAudited := w.(Audited)

@@ -28,6 +28,8 @@ import (
 type Set struct {
 	// Tables are in the file's order.
 	Tables []*Table
+	// Secret is set by UseMaskKey.
+	Secret Secret
 
 	// families has the tables that share each outermost prefix, all in the order of Compare.
 	families [][]*Table

@@ -2,8 +2,6 @@ package tables
 
 import (
 	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -38,11 +36,11 @@ const (
 
 // withholding is what a table keeps from its destination.
 type withholding struct {
-	root    rule
-	texts   []string // Each rule, for Settings.
-	where   *condition
-	hashes  bool
-	maskKey []byte
+	root   rule
+	texts  []string // Each rule, for Settings.
+	where  *condition
+	hashes bool
+	secret Secret
 }
 
 // A rule is a node in the tree of the paths that a table omits, masks or keeps. A path passes through arrays, to each of their elements.
@@ -131,24 +129,29 @@ func (w *withholding) settings() string {
 	}
 	texts := slices.Sorted(slices.Values(w.texts))
 	if w.hashes {
-		texts = append(texts, fmt.Sprintf("--mask-key with the fingerprint %.4x", w.sign(nil)))
+		texts = append(texts, fmt.Sprintf("--mask-key with the fingerprint %.4x", w.secret.sign(nil)))
 	}
 	return " withholds=(" + strings.Join(texts, "; ") + ")"
 }
 
-// UseMaskKey gives the secret for masks that hash. It must be called before the Set is used, and fails if such a mask lacks one.
+// UseMaskKey sets the Secret. It must be called before the Set is used, and fails if a table that withholds anything lacks one.
 func (s *Set) UseMaskKey(key string) error {
+	s.Secret = Secret(key)
 	for _, t := range s.Tables {
-		if t.withheld == nil || !t.withheld.hashes {
+		if !t.Withholds() {
 			continue
 		}
 		if len(key) < minMaskKeyBytes {
-			return fmt.Errorf("table %s masks a field with a hash, which anybody could reverse without a secret; set RANGEFEED_MASK_KEY to one of at least %d bytes, and keep it", t.Name, minMaskKeyBytes)
+			return fmt.Errorf("table %s withholds fields or rows, which a reader could work out from hashes and digests without a secret; "+
+				"set RANGEFEED_MASK_KEY to one of at least %d bytes, such as `openssl rand -hex 16` prints, and keep it", t.Name, minMaskKeyBytes)
 		}
-		t.withheld.maskKey = []byte(key)
+		t.withheld.secret = s.Secret
 	}
 	return nil
 }
+
+// Withholds reports whether any table does.
+func (s *Set) Withholds() bool { return slices.ContainsFunc(s.Tables, (*Table).Withholds) }
 
 // Withholds reports whether the table omits or masks a field, or filters its rows.
 func (t *Table) Withholds() bool { return t.withheld != nil && len(t.withheld.texts) > 0 }
@@ -236,17 +239,11 @@ func (w *withholding) appendMasked(dst, raw []byte, style action) []byte {
 	}
 	switch {
 	case style == hash:
-		masked = hex.EncodeToString(w.sign(text)[:16])
+		masked = hex.EncodeToString(w.secret.sign(text)[:16])
 	case style == last4 && raw[0] != '{' && raw[0] != '[' && utf8.RuneCount(text) >= 2*shown:
 		runes := []rune(string(text))
 		masked += string(runes[len(runes)-shown:])
 	}
 	dst, _ = jsontext.AppendQuote(dst, masked)
 	return dst
-}
-
-func (w *withholding) sign(text []byte) []byte {
-	mac := hmac.New(sha256.New, w.maskKey)
-	mac.Write(text)
-	return mac.Sum(nil)
 }
