@@ -21,7 +21,7 @@ func TestOnlyCheckpointsThatHaveBecomeLateMakeAStreamLookAtTheTwin(t *testing.T)
 		"the reader's clock is an hour fast": {func(time.Duration) time.Duration { return time.Hour }, 0},
 		"it is catching up":                  {func(d time.Duration) time.Duration { return time.Hour - d }, 0},
 		"it falls ever further behind":       {func(d time.Duration) time.Duration { return d / 2 }, 15},
-		"every tenth second is late":         {func(d time.Duration) time.Duration { return d / time.Second % 10 / 9 * time.Second }, 12},
+		"every tenth second is late":         {func(d time.Duration) time.Duration { return (d % (10 * time.Second)).Truncate(9*time.Second) / 9 }, 12},
 	} {
 		l, began, looks := lateness{}, time.Unix(1<<30, 0), 0
 		for d := time.Duration(0); d < time.Minute; d += 10 * time.Millisecond {

@@ -46,6 +46,7 @@ Phases, in seconds and in this order. Multiples of 5 fit the readings of CPU and
                          and then all do. There are 15 s to recover from each. Offer 70% of N otherwise
   --splits S             5,000 splits a minute
   --locks S              old and orphaned locks
+  --lost-oracle S        the oracle's node is frozen, and stays so
   --lost-rack S          the stores of the second rack are killed, and stay down
 
 Limits, in seconds:
@@ -70,7 +71,7 @@ read_arguments() {
 	list='' me='' commit='' data='' out='' binary=$(dirname "$0")/../bin/rangefeed show=0 profile=0 capture_disk=3GiB
 	stores=0 stores_per_host=4 stores_per_rack=8 ranges_per_store=375 rate_per_store=625
 	control_hosts=3 shards=0 capture_hosts=0 consumer_hosts=0 generators=0
-	warm_up=10 steady=60 stall=0 peak=0 surge=60 stock=0 busy_retry_ms=0 splits=0 locks=0 lost_rack=0 set_up=300 give_up=30
+	warm_up=10 steady=60 stall=0 peak=0 surge=60 stock=0 busy_retry_ms=0 splits=0 locks=0 lost_oracle=0 lost_rack=0 set_up=300 give_up=30
 	while (($#)); do
 		local flag=$1 name=${1#--}
 		shift
@@ -108,6 +109,7 @@ lay_out() {
 	((load_hosts > 0)) || die "these sizes need at least $((first_load + 1)) hosts, and the list has ${#hosts[@]}"
 	((racks >= 3)) || die "three replicas need three racks; lower --stores-per-rack"
 	((control_hosts == 1 || control_hosts == 3)) || die "--control-hosts must be 1 or 3"
+	((!lost_oracle || control_hosts == 3)) || die "--lost-oracle needs three control hosts"
 	((generators)) || generators=$(($(ceil "$rate" $((8000 * load_hosts))) * load_hosts))
 	reporter=${hosts[first_consumer]}
 
@@ -146,7 +148,8 @@ plan_phases() {
 	done
 	add_phase splits "$splits" 0
 	add_phase locks "$locks" $((splits ? pause_seconds : 0))
-	add_phase lost-rack "$lost_rack" $((splits || locks ? pause_seconds : 0))
+	add_phase lost-oracle "$lost_oracle" $((splits || locks ? pause_seconds : 0))
+	add_phase lost-rack "$lost_rack" $((splits || locks || lost_oracle ? pause_seconds : 0))
 }
 
 add_phase() {
@@ -307,11 +310,13 @@ start_parts() {
 # cpu_ticks prints this host's ticks so far: in all, idle, and stolen by its hypervisor.
 cpu_ticks() { awk '/^cpu / { print $2+$3+$4+$5+$6+$7+$8+$9, $5+$6, $9 }' /proc/stat; }
 
+is_oracle() { [[ $role == control && $(web "http://$me:$control_port/metrics") == *$'\nrangefeed_control_oracle 1'* ]]; }
+
 take_profile() {
 	local port
 	if ((index == first_store)); then port=$store_port
 	elif ((index == first_capture)); then port=$capture_port
-	elif [[ $role == control && $(web "http://$me:$control_port/metrics") == *$'\nrangefeed_control_oracle 1'* ]]; then port=$control_port
+	elif is_oracle; then port=$control_port
 	else return 0; fi
 	web "http://$me:$port/debug/pprof/goroutine?debug=1" | gzip >"$work/keep/$role-goroutines.txt.gz" || say "got no goroutines"
 	web --output "$work/keep/$role-cpu.pprof" "http://$me:$port/debug/pprof/profile?seconds=$profile_seconds" || say "got no profile"
@@ -340,6 +345,11 @@ play_phases() {
 	if ((peak)); then
 		freeze freeze-one '^store0$'
 		freeze freeze-all '^store'
+	fi
+	# Each node looks before any is frozen, or the successor would freeze too.
+	if ((lost_oracle)) && sleep_until $((from[lost-oracle] - 2)) && is_oracle; then
+		sleep_until "${from[lost-oracle]}"
+		kill -STOP "${running[control]}"
 	fi
 	if ((lost_rack)); then
 		sleep_until "${from[lost-rack]}"
@@ -388,7 +398,7 @@ report() {
 	local results=$work/gathered/results files name windows=() status=0
 	local wanted=$((generators + ${#consumers[@]} + 1 + ${#hosts[@]}))
 	until files=("$results"/*) && ((${#files[@]} >= wanted || $(date +%s) > results_due + 20)); do sleep 0.2; done
-	for name in warm-up steady profiled stalled catching-up "${overloads[@]}" "${overloads[@]/#/after-}" lost-rack; do # The generators name the other windows.
+	for name in warm-up steady profiled stalled catching-up "${overloads[@]}" "${overloads[@]/#/after-}" lost-oracle lost-rack; do # The generators name the other windows.
 		[[ ! ${window[$name]-} ]] || windows+=(--window "$name=${window[$name]}")
 	done
 	{

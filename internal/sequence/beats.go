@@ -10,7 +10,10 @@ const maxSelfFenced = 32
 func (q *Sequencer[S]) followsBeats() bool { return len(q.sessions) > maxSelfFenced && q.beat != 0 }
 
 // SetBeat takes the fence that all stores have been given last. Call Step afterwards.
-func (q *Sequencer[S]) SetBeat(beat timestamp.TS) { q.beat = beat }
+func (q *Sequencer[S]) SetBeat(beat timestamp.TS) {
+	q.newBeat = q.newBeat || beat > q.beat && q.followsBeats()
+	q.beat = beat
+}
 
 // Unfenced returns how many stamps there have been since its last call which only a beat can pass. Call it after Step.
 func (q *Sequencer[S]) Unfenced() (stamps int) {

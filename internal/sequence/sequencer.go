@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/beat"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -22,9 +23,9 @@ var errBadVote = errors.New("a store has sent a malformed vote, or more votes th
 
 func micros(n int) time.Duration { return time.Duration(n) * time.Microsecond }
 
-// batchGap returns the least time between two batches of answers. It keeps the oracle to 40,000 messages a second.
+// batchGap returns the least time between two batches of answers. It keeps the oracle to 16,000 messages a second.
 func batchGap(stores int) time.Duration {
-	return max(min(micros(200*stores), 10*time.Millisecond), micros(25*stores), 200*time.Microsecond)
+	return max(min(micros(200*stores), 10*time.Millisecond), micros(62*stores), 200*time.Microsecond)
 }
 
 // fenceGap returns the least time between two fences. Each costs every store a round of probes, and a message to every capture node.
@@ -32,9 +33,9 @@ func fenceGap(stores int) time.Duration {
 	return max(min(micros(500*stores), 50*time.Millisecond), micros(125*stores))
 }
 
-// VoteGap returns the least time between two of a store's messages. It keeps all stores to 50,000 a second.
+// VoteGap returns the least time between two of a store's messages. It keeps all stores to 20,000 a second.
 func VoteGap(stores int) time.Duration {
-	return max(min(micros(50*stores), 5*time.Millisecond), micros(20*stores)).Truncate(time.Millisecond)
+	return micros(50 * stores).Truncate(time.Millisecond)
 }
 
 // An Office is one epoch of the oracle.
@@ -58,6 +59,7 @@ type Sequencer[S comparable] struct {
 	sentAt, fencedAt time.Duration
 	unfenced         int // The stamps since the last fence.
 	beat             timestamp.TS
+	newBeat          bool
 }
 
 // A seat is one session's state.
@@ -123,9 +125,11 @@ func (q *Sequencer[S]) Hear(from S, m *Up, now time.Duration) error {
 func (q *Sequencer[S]) Step(now time.Duration, send func(S, *Down)) (again time.Duration) {
 	stores := len(q.sessions)
 	gap := batchGap(stores)
-	if wait := q.sentAt + gap - now; wait > 0 {
+	// Stores with votes under way cannot use a new beat until the next batch, so that one does not wait.
+	if wait := q.sentAt + gap - now; wait > 0 && !q.newBeat {
 		return wait
 	}
+	q.newBeat = false
 	q.tally.expire(now)
 	waiting := slices.ContainsFunc(q.sessions, func(s S) bool { return q.seats[s].unanswered > 0 })
 	if !waiting && q.unfenced == 0 && len(q.ready) == 0 {
@@ -147,7 +151,7 @@ func (q *Sequencer[S]) Step(now time.Duration, send func(S, *Down)) (again time.
 		if q.followsBeats() {
 			fence = q.beatFor(s, limit)
 		}
-		if fence != 0 || len(s.answers) > 0 || s.unanswered > 0 && now-s.sentAt >= heartbeatGap {
+		if fence != 0 || len(s.answers) > 0 || s.unanswered > 0 && now-s.sentAt >= heartbeatGap+beat.Allowance(stores)/6 {
 			m := &Down{Answers: s.answers, Fence: fence, Window: window}
 			s.unanswered, s.answers, s.sentAt, q.sentAt = s.unanswered-len(s.answers), nil, now, now
 			send(name, m)

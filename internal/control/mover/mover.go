@@ -27,6 +27,9 @@ const (
 	planInterval = 100 * time.Millisecond
 	// balanceQuiet is how long after a scatter, or a call of PauseBalance, the balancer stays out of the way.
 	balanceQuiet = 2 * time.Second
+	// The directory stands still during a pass of the balancer, which takes long among a thousand stores.
+	// So passes get one part in balanceShare of the time, unless that leaves them over maxBalancePause apart.
+	balanceShare, maxBalancePause = 20, 500 * time.Millisecond
 )
 
 // Config connects a Mover to its control node.
@@ -115,6 +118,7 @@ func (m *Mover) PauseBalance() {
 // Run does the planner's tasks until ctx ends. Only the oracle's node runs it.
 func (m *Mover) Run(ctx context.Context) {
 	var wg sync.WaitGroup
+	var balanceAt time.Time
 	for m.awaitTurn(ctx) {
 		m.planAfresh(func(p *placement.Planner, _ *directory.Directory) {
 			for t, cancel := range m.background {
@@ -127,8 +131,9 @@ func (m *Mover) Run(ctx context.Context) {
 				m.cfg.Live.Evacuate(store)
 			}
 			tasks := p.Upkeep()
-			if m.scatters == 0 && time.Since(m.paused) >= balanceQuiet {
+			if began := time.Now(); m.scatters == 0 && time.Since(m.paused) >= balanceQuiet && began.After(balanceAt) {
 				tasks = append(tasks, p.Balance()...)
+				balanceAt = began.Add(min(balanceShare*time.Since(began), maxBalancePause))
 			}
 			for _, t := range tasks {
 				ctx, cancel := context.WithCancel(ctx)
