@@ -86,7 +86,13 @@ func (s *site) begin(args ...string) *command {
 	defer log.Close()
 	c.Dir, c.Env, c.Stdout, c.Stderr = s.workingDir, append(os.Environ(), s.env...), &c.stdout, log
 	must(s.t, c.Start())
-	s.t.Cleanup(func() { cancel(); _ = c.Wait() })
+	s.t.Cleanup(func() {
+		awaited := c.ProcessState != nil
+		cancel()
+		if _ = c.Wait(); s.t.Failed() && !awaited {
+			s.t.Logf("%v said:\n%.4000s", args, c.stderr())
+		}
+	})
 	return c
 }
 

@@ -136,28 +136,12 @@ func TestJavasFeedChecksWhatNodesSend(t *testing.T) {
 		"a change that is gone":  {[]string{change(11), change(12)}, "/ 5/h5", "11 history_diverged"},
 		"an error":               {[]string{`{"type":"error","code":"resume_too_old","message":"gone"}` + "\n"}, "/", "resume_too_old"},
 	} {
-		replies, asked := make(chan string, len(c.replies)), make(chan string, 100)
-		for _, reply := range c.replies {
-			replies <- reply
-		}
-		close(replies)
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			asked <- r.FormValue("from") + "/" + r.FormValue("history")
-			w.Header().Set("Rangefeed-From", "5")
-			w.Header().Set("Rangefeed-History", "h5")
-			reply, scripted := <-replies
-			if !scripted {
-				w.WriteHeader(http.StatusNotFound)
-			}
-			_, _ = io.WriteString(w, reply)
-		}))
-		f.must("open", node.Listener.Addr())
-		given := f.outline()
-		node.Close()
-		var positions []string
-		for len(asked) > 0 {
-			positions = append(positions, <-asked)
-		}
+		var positions, given []string
+		await(t, name+" is played with no silence, after which the feed would rightly ask again", func() bool {
+			began := time.Now()
+			positions, given = f.hear(c.replies)
+			return time.Since(began) < 2*time.Second
+		})
 		if !slices.Equal(given, strings.Fields(c.given)) || !slices.Equal(positions, strings.Fields(c.asked)) {
 			t.Errorf("%s: it asked for %s and gave %s, want %s and %s", name, positions, given, c.asked, c.given)
 		}
@@ -165,6 +149,32 @@ func TestJavasFeedChecksWhatNodesSend(t *testing.T) {
 	if _, err := f.do("open " + outside.FreeAddress(t) + " hasty"); !strings.Contains(fmt.Sprint(err), "unavailable") {
 		t.Errorf("with no node, it gave %v", err)
 	}
+}
+
+// hear has a node give one reply to each request. It returns the positions that were asked for, and the feed's outline.
+func (f follower) hear(script []string) (positions, given []string) {
+	replies, asked := make(chan string, len(script)), make(chan string, 100)
+	for _, reply := range script {
+		replies <- reply
+	}
+	close(replies)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked <- r.FormValue("from") + "/" + r.FormValue("history")
+		w.Header().Set("Rangefeed-From", "5")
+		w.Header().Set("Rangefeed-History", "h5")
+		reply, scripted := <-replies
+		if !scripted {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		_, _ = io.WriteString(w, reply)
+	}))
+	f.must("open", node.Listener.Addr())
+	given = f.outline()
+	node.Close()
+	for len(asked) > 0 {
+		positions = append(positions, <-asked)
+	}
+	return positions, given
 }
 
 // outline returns each change's timestamp, each checkpoint's with its count, and at last "end" or the error's code.

@@ -17,9 +17,10 @@ import (
 
 func TestControlNodesThatAreDownAreAskedForATimestampOnceInEachHedgeDelay(t *testing.T) {
 	var tries atomic.Int64
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	refuse := func(_ context.Context, _ *grpc.StreamDesc, _ *grpc.ClientConn, method string, _ grpc.Streamer, _ ...grpc.CallOption) (grpc.ClientStream, error) {
-		if method == pb.Control_Timestamps_FullMethodName {
-			tries.Add(1)
+		if method == pb.Control_Timestamps_FullMethodName && tries.Add(1) == 1 {
+			time.AfterFunc(10*timestampHedge, cancel)
 		}
 		return nil, errors.New("connection refused")
 	}
@@ -32,7 +33,6 @@ func TestControlNodesThatAreDownAreAskedForATimestampOnceInEachHedgeDelay(t *tes
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 10*timestampHedge)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()

@@ -11,7 +11,7 @@ import (
 )
 
 func TestReadyDoesNotFlickerWhileLeadersAreHandedOver(t *testing.T) {
-	const lanes, rangesPerLane, samples = 4, 50, 20
+	const lanes, rangesPerLane, samples = 4, 50, 30
 	s := startSite(t, cluster.Config{Captures: 1})
 	admin := s.admin(s.control)
 	var keys [][]byte
@@ -36,14 +36,15 @@ func TestReadyDoesNotFlickerWhileLeadersAreHandedOver(t *testing.T) {
 		})
 	}
 	s.eventually("leaders are moving", func() bool { return transfers.Load() > lanes })
-	ready := 0
-	for range samples {
-		if status, err := admin.Status(s.context()); err == nil && status.Ready {
-			ready++
+	// On starved cores a store can really be behind or unheard for a while. The count then begins again.
+	s.eventually("every sample is ready while leaders move", func() bool {
+		before := transfers.Load()
+		for i := range samples {
+			if status, err := admin.Status(s.context()); err != nil || !status.Ready {
+				t.Logf("not ready after %d samples and %d transfers: %v", i, transfers.Load()-before, err)
+				return false
+			}
 		}
-	}
-	// On starved cores a store can really be behind or unheard for a moment.
-	if t.Logf("ready in %d of %d samples, during %d transfers", ready, samples, transfers.Load()); ready < samples*3/4 {
-		t.Fail()
-	}
+		return transfers.Load()-before >= samples
+	})
 }
