@@ -23,8 +23,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
 	"github.com/rangefeed/rangefeed/internal/span"
-	storetxn "github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 // A lab is a real cluster, with a client on each side of it.
@@ -85,22 +85,18 @@ func (l *lab) now(t testing.TB) client.Timestamp {
 
 // commit runs one transaction. An empty value deletes.
 func (l *lab) commit(ctx context.Context, writes map[string]string) error {
-	txn, err := l.db.Begin()
-	for key, value := range writes {
-		switch {
-		case err != nil:
-		case value == "":
-			err = txn.Delete([]byte(key))
-		default:
-			err = txn.Set([]byte(key), []byte(value))
+	_, err := kvtest.Commit(ctx, l.db, func(txn *txnkv.KVTxn) (err error) {
+		for key, value := range writes {
+			switch {
+			case err != nil:
+			case value == "":
+				err = txn.Delete([]byte(key))
+			default:
+				err = txn.Set([]byte(key), []byte(value))
+			}
 		}
-	}
-	if err != nil {
 		return err
-	}
-	if err = txn.Commit(ctx); storetxn.Restarted(err) {
-		return l.commit(ctx, writes)
-	}
+	})
 	return err
 }
 

@@ -4,7 +4,6 @@ package integration
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -20,10 +19,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tikv/client-go/v2/txnkv"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
 )
 
 var (
@@ -231,21 +233,14 @@ func (s *story) commit(key, amount string) {
 	amount = strings.Replace(amount, "#", fmt.Sprint(len(s.versions)+1), 1)
 	v := &modelVersion{key: key, amount: amount}
 	v.barred = s.constrained && s.breaksConstraint(v)
-	txn, err := s.lab.db.Begin()
+	var err error
+	v.ts, err = kvtest.Commit(s.Context(), s.lab.db, func(txn *txnkv.KVTxn) error {
+		if amount == "" {
+			return txn.Delete([]byte(s.name + "/" + key))
+		}
+		return txn.Set([]byte(s.name+"/"+key), fmt.Appendf(nil, `{"amount":%q,"padding":%q}`, amount, strings.Repeat(" ", s.padding)))
+	})
 	must(s, err)
-	if amount == "" {
-		must(s, txn.Delete([]byte(s.name+"/"+key)))
-	} else {
-		must(s, txn.Set([]byte(s.name+"/"+key), fmt.Appendf(nil, `{"amount":%q,"padding":%q}`, amount, strings.Repeat(" ", s.padding))))
-	}
-	var report string
-	txn.SetCommitCallback(func(info string, _ error) { report = info })
-	var committed struct {
-		TS uint64 `json:"commit_ts"`
-	}
-	must(s, txn.Commit(s.Context()))
-	must(s, json.Unmarshal([]byte(report), &committed))
-	v.ts = client.Timestamp(committed.TS)
 	s.versions = append(s.versions, v)
 	s.note("write %s = %q at %s", key, amount, v.ts)
 }

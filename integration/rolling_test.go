@@ -3,12 +3,14 @@
 package integration
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/big"
 	"net"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -145,18 +147,30 @@ func TestALoadThatOutlastsItsSnapshotBillsEveryPeriodSinceItsStart(tt *testing.T
 		}
 		t.write(some...)
 	}
-	repeatedly(t, func() {
-		_ = l.commit(context.Background(), map[string]string{t.invoice(random.IntN(invoices)): "", t.invoice(random.IntN(invoices)): invoice(30)})
-	})
-
+	rows := l.scan(t, t.name+"/invoice/", l.now(t))
+	var touched sync.Map
+	touch := func() string {
+		key := t.invoice(random.IntN(invoices))
+		touched.Store(key, true)
+		return key
+	}
+	repeatedly(t, func() { _ = l.commit(context.Background(), map[string]string{touch(): "", touch(): invoice(30)}) })
 	// The store's totals are read as each period ends, since the horizon will pass it.
 	from, totals := l.now(t), map[time.Time]amounts{}
 	first := t.endPeriod()
 	next := first
 	reading := repeatedly(t, func() {
 		if now, err := l.feed.Now(t.Context()); err == nil && now.Time().After(next) {
-			totals[next] = amounts{}
-			t.addTotals(totals[next], next, 1)
+			var keys [][]byte // A slow machine could not read all rows in each period.
+			for key := range touched.Range {
+				keys = append(keys, []byte(key.(string)))
+			}
+			values, err := l.db.GetSnapshot(uint64(client.LastBefore(next))).BatchGet(t.Context(), keys)
+			must(t, err)
+			for _, key := range keys {
+				rows[string(key)] = string(values[string(key)].Value)
+			}
+			totals[next] = totalsOf(rows)
 			must(t, l.feed.Ack(t.Context(), "totals", client.LastBefore(next)))
 			next = next.Add(time.Second)
 		}
@@ -180,6 +194,20 @@ func TestALoadThatOutlastsItsSnapshotBillsEveryPeriodSinceItsStart(tt *testing.T
 
 // amounts are by carrier. Every carrier always has some invoice.
 type amounts map[string]*big.Rat
+
+var carrierAndAmount = regexp.MustCompile(`^{"carrier":"(\w+)","amount":([\d.]+),`)
+
+func totalsOf(invoices map[string]string) amounts {
+	totals := amounts{}
+	for _, value := range invoices {
+		if value != "" {
+			found := carrierAndAmount.FindStringSubmatch(value)
+			amount, _ := new(big.Rat).SetString(found[2])
+			totals[found[1]] = amount.Add(amount, cmp.Or(totals[found[1]], new(big.Rat)))
+		}
+	}
+	return totals
+}
 
 func (a amounts) minus(b amounts) amounts {
 	difference := amounts{}

@@ -45,3 +45,17 @@ A later run took 2,093 s, and 2,629 s on CI's machine, where the race detector w
 | The attacks on a node's memory run two at a time | They were the longest test of `make test` | Not measured by itself |
 
 `GOMAXPROCS=4` for the nodes and sinks gained nothing on busy cores: two tests of PostgreSQL took 131 s of CPU with it, and 123 s with 32.
+
+## The limit of the slow cluster's test
+
+`TestAClusterThatIsTenTimesSlowerDoesNoMoreWorkForEachCommit` once required a usual median commit of at most 30 ms, and now allows 31. We looked for a slowdown behind that, and found none at the commit that first changed the limit.
+
+| Commit | Seeds | Mean of the medians | Range | Over 30 ms |
+|---|---|---|---|---|
+| `ee6a5eae` | 23 | 29.78 ms | 28.45 to 30.15 | 3 |
+| `801f06ce` | 8 | 29.77 ms | 29.37 to 30.14 | 2 |
+| `6c0b2caf`, without the seeds that split turns | 8 | 29.90 ms | 29.57 to 30.38 | 3 |
+
+So 30 ms lay within the spread between seeds, and the test's three had been under it by chance. Any change to the order of random draws is in effect another seed.
+The simulation now also charges 0.75 ms for each lookup, which used to be free. Without that, four seeds had a mean of 29.52 ms in place of 29.80, which is within the same spread.
+Seeds that split turns take 1.6 ms longer, but the test has none of those.

@@ -23,6 +23,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -161,12 +162,13 @@ func (s *site) fill() {
 	must(s.t, s.admin.SplitAndScatter(s.t.Context(), key(500), key(1000), key(2000), key(3000), key(4500)))
 	db := s.db()
 	for i := 0; i < keys; i += 200 {
-		txn, err := db.Begin()
+		_, err := kvtest.Commit(s.t.Context(), db, func(txn *txnkv.KVTxn) error {
+			for j := i; j < i+200; j++ {
+				must(s.t, txn.Set(key(j), bytes.Repeat(key(j), 1+j%250)))
+			}
+			return nil
+		})
 		must(s.t, err)
-		for j := i; j < i+200; j++ {
-			must(s.t, txn.Set(key(j), bytes.Repeat(key(j), 1+j%250)))
-		}
-		must(s.t, txn.Commit(s.t.Context()))
 	}
 }
 
@@ -174,9 +176,10 @@ func (s *site) fill() {
 func (s *site) putLargest(prefix string) {
 	value := make([]byte, change.MaxValueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	txn, err := s.db().Begin()
+	_, err := kvtest.Commit(s.t.Context(), s.db(), func(txn *txnkv.KVTxn) error {
+		return txn.Set(fmt.Appendf(nil, "%-*s", change.MaxKeyBytes, prefix), value)
+	})
 	must(s.t, err)
-	must(s.t, txn.Set(fmt.Appendf(nil, "%-*s", change.MaxKeyBytes, prefix), value), txn.Commit(s.t.Context()))
 }
 
 func (s *site) crashAndRestart() {

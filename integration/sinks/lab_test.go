@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
 )
 
 // patience bounds each wait.
@@ -62,16 +64,17 @@ func (l lab) now(t testing.TB) client.Timestamp {
 
 // commit takes keys and values in turn. An empty value is a delete.
 func (l lab) commit(t testing.TB, pairs ...string) {
-	txn, err := l.db.Begin()
-	must(t, err)
-	for ; len(pairs) > 0; pairs = pairs[2:] {
-		if pairs[1] == "" {
-			must(t, txn.Delete([]byte(pairs[0])))
-		} else {
-			must(t, txn.Set([]byte(pairs[0]), []byte(pairs[1])))
+	_, err := kvtest.Commit(t.Context(), l.db, func(txn *txnkv.KVTxn) error {
+		for pair := range slices.Chunk(pairs, 2) {
+			if pair[1] == "" {
+				must(t, txn.Delete([]byte(pair[0])))
+			} else {
+				must(t, txn.Set([]byte(pair[0]), []byte(pair[1])))
+			}
 		}
-	}
-	must(t, txn.Commit(t.Context()))
+		return nil
+	})
+	must(t, err)
 }
 
 // A process is a running sink.

@@ -17,6 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
 )
 
 // A site is a cluster of real processes with one capture node.
@@ -61,14 +62,16 @@ func (s *site) now() client.Timestamp {
 
 // commit writes n new keys of 10 KB each in one transaction.
 func (s *site) commit(n int) {
-	txn, err := s.db.Begin()
-	s.must(err)
 	for range n {
-		key := fmt.Sprintf("k%06d", len(s.keys))
-		s.keys = append(s.keys, key)
-		s.must(txn.Set([]byte(key), make([]byte, 10_000)))
+		s.keys = append(s.keys, fmt.Sprintf("k%06d", len(s.keys)))
 	}
-	s.must(txn.Commit(s.ctx))
+	_, err := kvtest.Commit(s.ctx, s.db, func(txn *txnkv.KVTxn) error {
+		for _, key := range s.keys[len(s.keys)-n:] {
+			s.must(txn.Set([]byte(key), make([]byte, 10_000)))
+		}
+		return nil
+	})
+	s.must(err)
 }
 
 // read returns the keys that changed between from and now.

@@ -109,14 +109,17 @@ func TestACaptureNodeThatMissesALeaderBlamesTheLinkUntilThatStoreDies(t *testing
 	s.place(`transfer {"key":"a","to":%d}`, id)
 	sever(rig, namesOf(s.Captures[:1]), namesOf(s.Stores[:1]))
 	link := fmt.Sprintf("between capture node %s and store %d", s.Captures[0].Addr(), id)
-	for _, c := range s.awaitLink(s.Controls[0], link).Captures {
-		if h := c.HeldBy; c.Address == s.Captures[0].Addr() && (h == nil || h.Cause != "broken_link" || h.Store != uint64(id)) {
-			t.Errorf("status says that the checkpoint is held by %+v", h)
-		}
-	}
-	if h := s.feed("from=%d", s.now()).await("heartbeat").HeldBy; h == nil || h.Cause != "broken_link" || h.Store != id {
-		t.Errorf("a heartbeat says that the checkpoint is held by %+v", h)
-	}
+	// After a stall of the machine, another cause may be given for a moment.
+	s.awaitStatus(s.Controls[0], "status names the link, and blames it for the checkpoint", func(status *client.ClusterStatus) bool {
+		return strings.Contains(status.DescribeLinks(), link) && slices.ContainsFunc(status.Captures, func(c client.CaptureStatus) bool {
+			return c.Address == s.Captures[0].Addr() && c.HeldBy != nil && c.HeldBy.Cause == "broken_link" && c.HeldBy.Store == uint64(id)
+		})
+	})
+	feed := s.feed("from=%d", s.now())
+	s.eventually("a heartbeat blames the link", func() bool {
+		h := feed.await("heartbeat").HeldBy
+		return h != nil && h.Cause == "broken_link" && h.Store == id
+	})
 	s.eventually("the page names the link", func() bool { return strings.Contains(s.text(s.control, "/overview"), link) })
 	s.Stores[0].Kill()
 	s.Stores[1].Kill()

@@ -17,12 +17,11 @@ import (
 	"time"
 
 	"github.com/tikv/client-go/v2/txnkv"
-	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	storetxn "github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
 )
 
 // patience is how long a test waits for what must happen, on a slow machine.
@@ -95,21 +94,19 @@ const deleted = "(deleted)"
 // commit writes pairs of keys and values in one transaction, and returns its changes.
 func (s site) commit(pairs ...string) (changes []event) {
 	s.Helper()
-	txn, err := s.db.Begin()
-	s.must(err)
-	for pair := range slices.Chunk(pairs, 2) {
-		if pair[1] == deleted {
-			s.must(txn.Delete([]byte(pair[0])))
-		} else {
-			s.must(txn.Set([]byte(pair[0]), []byte(pair[1])))
+	committed, err := kvtest.Commit(s.context(), s.db, func(txn *txnkv.KVTxn) error {
+		for pair := range slices.Chunk(pairs, 2) {
+			if pair[1] == deleted {
+				s.must(txn.Delete([]byte(pair[0])))
+			} else {
+				s.must(txn.Set([]byte(pair[0]), []byte(pair[1])))
+			}
 		}
-	}
-	if err = txn.Commit(s.context()); storetxn.Restarted(err) {
-		return s.commit(pairs...)
-	}
+		return nil
+	})
 	s.must(err)
 	for pair := range slices.Chunk(pairs, 2) {
-		changes = append(changes, change(ts(transaction.TxnProbe{KVTxn: txn}.GetCommitTS()), pair[0], pair[1]))
+		changes = append(changes, change(ts(committed), pair[0], pair[1]))
 	}
 	slices.SortFunc(changes, byCommit)
 	return changes

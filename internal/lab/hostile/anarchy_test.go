@@ -103,9 +103,16 @@ func runBrawls(t *testing.T, parts int, duration time.Duration) {
 	const brawls = 64
 	tg := startTarget(t)
 	from := tg.now()
-	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var all sync.WaitGroup
+	all.Go(func() {
+		const step = 100 * time.Millisecond // A stall of the machine uses up only one of these.
+		for range duration / step {
+			time.Sleep(step)
+		}
+		cancel()
+	})
 	for i := range brawls {
 		all.Go(func() {
 			for round := 0; ctx.Err() == nil; round++ {
