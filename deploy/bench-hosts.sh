@@ -79,10 +79,10 @@ read_arguments() {
 		-h | --help) usage; exit ;;
 		--show | --profile | --stock) printf -v "$name" 1; continue ;;
 		--hosts) name=list ;;
-		--me | --data | --out | --binary | --capture-disk) ;;
+		--me | --data | --out | --binary | --capture-disk | --commit) ;;
 		--stores | --stores-per-host | --stores-per-rack | --ranges-per-store | --rate-per-store | --control-hosts | --shards | \
 			--capture-hosts | --consumer-hosts | --generators | --warm-up | --steady | --stall | --peak | --surge | --busy-retry-ms | \
-			--splits | --locks | --lost-rack | --set-up | --give-up)
+			--splits | --locks | --lost-oracle | --lost-rack | --set-up | --give-up)
 			[[ ${1-} =~ ^[1-9][0-9]*$ ]] || die "$flag wants a whole number above 0" ;;
 		*) die "there is no option $flag; try --help" ;;
 		esac
