@@ -21,7 +21,7 @@ type RecoverOptions struct {
 }
 
 // RecoverRanges makes new ranges from what is left of those that have lost their quorums, and declares a loss.
-// The new ranges serve once they have been copied to a second store. It may be called again after a failure.
+// The new ranges take writes once they have been copied to a second store. It may be called again after a failure.
 func (a *Admin) RecoverRanges(ctx context.Context, opts RecoverOptions) (reply RangeRecovery, err error) {
 	err = a.call(ctx, http.MethodPost, "/v1/recover/ranges", opts, &reply)
 	return reply, err

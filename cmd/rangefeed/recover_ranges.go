@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -13,8 +14,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
-// recoveryProgressInterval is how often the verb says that it still waits for the ranges.
-const recoveryProgressInterval = 10 * time.Second
+// These are how often the verb looks at the ranges, and says that it still waits for them.
+const recoveryPollInterval, recoveryProgressInterval = 500 * time.Millisecond, 10 * time.Second
 
 func init() { registerUnder("recover", newRecoverRanges) }
 
@@ -66,25 +67,35 @@ func describeGap(gap adminapi.Gap) string {
 	return fmt.Sprintf("%s: from the copy on store %d, last written at %s", keys, gap.Store, gap.LastWrite.Time().Format(time.RFC3339))
 }
 
-// awaitAllRanges returns once every range has been resolved beyond the moment of the call.
+// awaitAllRanges returns once every range has been resolved beyond the moment of the call, and takes writes.
 func awaitAllRanges(cmd *cobra.Command, admin *client.Admin, lost []uint64) error {
 	var since client.Timestamp
-	for reported := time.Now(); sleep.For(cmd.Context(), startingInterval); {
+	resolved := false
+	for reported := time.Now(); sleep.For(cmd.Context(), recoveryPollInterval); {
 		status, err := admin.Status(cmd.Context())
 		if err == nil {
-			if since == 0 {
-				since = status.Now
+			if since = cmp.Or(since, status.Now); !resolved && status.Resolved >= since {
+				resolved = true
+				fmt.Fprintln(cmd.ErrOrStderr(), "The checkpoint has gone on.")
 			}
-			if status.Resolved >= since {
-				fmt.Fprintln(cmd.ErrOrStderr(), "Every range serves.")
-				return nil
-			}
-			err = fmt.Errorf("%d have no leader, and a new range gets one once it has been copied to a second store", status.Leaderless)
+			err = fmt.Errorf("%d have no leader", status.Leaderless)
 		}
-		if time.Since(reported) > recoveryProgressInterval {
-			if plan, _ := admin.RecoverRanges(cmd.Context(), client.RecoverOptions{Lost: lost}); len(plan.Gaps) > 0 {
-				return fmt.Errorf("%d more ranges have turned out to lack a quorum: look at the plan, and run this again", len(plan.Gaps))
-			}
+		due := time.Since(reported) > recoveryProgressInterval
+		if !resolved && !due {
+			continue
+		}
+		switch plan, failure := admin.RecoverRanges(cmd.Context(), client.RecoverOptions{Lost: lost}); {
+		case failure != nil:
+			err = failure
+		case len(plan.Gaps) > 0:
+			return fmt.Errorf("%d more ranges have turned out to lack a quorum: look at the plan, and run this again", len(plan.Gaps))
+		case plan.Uncopied > 0:
+			err = fmt.Errorf("%d take no writes until they have been copied to a second store", plan.Uncopied)
+		case resolved:
+			fmt.Fprintln(cmd.ErrOrStderr(), "Every range serves.")
+			return nil
+		}
+		if due {
 			reported = time.Now()
 			fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for the ranges: %v. See `rangefeed status`. It is safe to interrupt this.\n", err)
 		}

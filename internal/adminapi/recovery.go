@@ -12,6 +12,8 @@ type RangeRecovery struct {
 	// Lost are the stores that it gives up, if it has any gap.
 	Lost []uint64 `json:"lost,omitempty"`
 	Gaps []Gap    `json:"gaps"`
+	// Uncopied counts the ranges of earlier recoveries that take no writes until they have been copied to a second store.
+	Uncopied int `json:"uncopied,omitempty"`
 	Lineage
 }
 

@@ -75,7 +75,7 @@ func (rec *rangeRecovery) run(ctx context.Context, confirmed bool) (*adminapi.Ra
 	if err == nil && confirmed && len(plan.Gaps) > 0 {
 		plan, err = rec.carryOut(ctx)
 	}
-	reply := &adminapi.RangeRecovery{Lost: rec.lost, Gaps: []adminapi.Gap{}, Lineage: rec.describeLineage()}
+	reply := &adminapi.RangeRecovery{Lost: rec.lost, Gaps: []adminapi.Gap{}, Uncopied: plan.Uncopied, Lineage: rec.describeLineage()}
 	for _, gap := range plan.Gaps {
 		reply.Gaps = append(reply.Gaps, adminapi.Gap{
 			Start: gap.Start, End: gap.End, Store: pb.StoreOf(gap.Source.GetId()), LastWrite: timestamp.TS(gap.Source.GetLastWrite()), Bytes: gap.Source.GetBytes(),
@@ -206,7 +206,11 @@ func (rec *rangeRecovery) replace(ctx context.Context, plan salvage.Plan, timeli
 	for _, gap := range plan.Gaps {
 		rec.node.Log.Warn("recovering keys that had lost their quorum", "keys", gap.Span, "from_store", pb.StoreOf(gap.Source.GetId()), "lost_stores", rec.lost)
 	}
-	destroy, create := plan.Orders(takers, firstID)
+	timelines, _ := rec.oracle.Timelines()
+	if timelines.Current() != timeline {
+		return errors.New("a new timeline has begun meanwhile")
+	}
+	destroy, create := plan.Orders(takers, firstID, timelines.First()-1)
 	for _, orders := range []salvage.Orders{destroy, create} {
 		if err := rec.giveOrders(ctx, stores, orders, timeline); err != nil {
 			return err

@@ -135,6 +135,10 @@ type HeldReplica struct {
 	Absorbs uint64 `protobuf:"varint,8,opt,name=absorbs,proto3" json:"absorbs,omitempty"`
 	// A move that is in its log, and that it does not know to be committed.
 	ProposedJoint *Range `protobuf:"bytes,9,opt,name=proposed_joint,json=proposedJoint,proto3" json:"proposed_joint,omitempty"`
+	// How many snapshots of it this process has begun to send.
+	Copies uint64 `protobuf:"varint,10,opt,name=copies,proto3" json:"copies,omitempty"`
+	// It leads a recovered range, which takes no writes until a second store has it.
+	Uncopied      bool `protobuf:"varint,11,opt,name=uncopied,proto3" json:"uncopied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +236,20 @@ func (x *HeldReplica) GetProposedJoint() *Range {
 	return nil
 }
 
+func (x *HeldReplica) GetCopies() uint64 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *HeldReplica) GetUncopied() bool {
+	if x != nil {
+		return x.Uncopied
+	}
+	return false
+}
+
 type ReplaceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -295,10 +313,12 @@ func (x *ReplaceRequest) GetReplacements() []*Replacement {
 // A Replacement ends one replica, and makes new ranges from its versions.
 type Replacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replica's range, as it has listed that. If absent, the new ranges are empty.
-	Old *Range `protobuf:"bytes,1,opt,name=old,proto3" json:"old,omitempty"`
+	// The replica as it was listed, and must still be. If absent, the new ranges are empty.
+	Old *HeldReplica `protobuf:"bytes,1,opt,name=old,proto3" json:"old,omitempty"`
 	// In key order, and within old. The rest of its keys are deleted.
-	Ranges        []*Range `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges []*Range `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Every store refuses locks to the transactions that began at or below this.
+	Barred        uint64 `protobuf:"varint,3,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,7 +353,7 @@ func (*Replacement) Descriptor() ([]byte, []int) {
 	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Replacement) GetOld() *Range {
+func (x *Replacement) GetOld() *HeldReplica {
 	if x != nil {
 		return x.Old
 	}
@@ -345,6 +365,13 @@ func (x *Replacement) GetRanges() []*Range {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *Replacement) GetBarred() uint64 {
+	if x != nil {
+		return x.Barred
+	}
+	return 0
 }
 
 type ReplaceResponse struct {
@@ -577,7 +604,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\"M\n" +
 	"\x14ListReplicasResponse\x125\n" +
-	"\breplicas\x18\x01 \x03(\v2\x19.rangefeed.v1.HeldReplicaR\breplicas\"\x9e\x02\n" +
+	"\breplicas\x18\x01 \x03(\v2\x19.rangefeed.v1.HeldReplicaR\breplicas\"\xd2\x02\n" +
 	"\vHeldReplica\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12)\n" +
@@ -588,14 +615,18 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05leads\x18\a \x01(\bR\x05leads\x12\x18\n" +
 	"\aabsorbs\x18\b \x01(\x04R\aabsorbs\x12:\n" +
-	"\x0eproposed_joint\x18\t \x01(\v2\x13.rangefeed.v1.RangeR\rproposedJoint\"\x81\x01\n" +
+	"\x0eproposed_joint\x18\t \x01(\v2\x13.rangefeed.v1.RangeR\rproposedJoint\x12\x16\n" +
+	"\x06copies\x18\n" +
+	" \x01(\x04R\x06copies\x12\x1a\n" +
+	"\buncopied\x18\v \x01(\bR\buncopied\"\x81\x01\n" +
 	"\x0eReplaceRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12=\n" +
-	"\freplacements\x18\x03 \x03(\v2\x19.rangefeed.v1.ReplacementR\freplacements\"a\n" +
-	"\vReplacement\x12%\n" +
-	"\x03old\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x03old\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.rangefeed.v1.RangeR\x06ranges\"\x11\n" +
+	"\freplacements\x18\x03 \x03(\v2\x19.rangefeed.v1.ReplacementR\freplacements\"\x7f\n" +
+	"\vReplacement\x12+\n" +
+	"\x03old\x18\x01 \x01(\v2\x19.rangefeed.v1.HeldReplicaR\x03old\x12+\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.rangefeed.v1.RangeR\x06ranges\x12\x16\n" +
+	"\x06barred\x18\x03 \x01(\x04R\x06barred\"\x11\n" +
 	"\x0fReplaceResponse\"\xac\x01\n" +
 	"\fClusterNotes\x124\n" +
 	"\ttimelines\x18\x01 \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\x12/\n" +
@@ -651,7 +682,7 @@ var file_recovery_proto_depIdxs = []int32{
 	9,  // 1: rangefeed.v1.HeldReplica.range:type_name -> rangefeed.v1.Range
 	9,  // 2: rangefeed.v1.HeldReplica.proposed_joint:type_name -> rangefeed.v1.Range
 	4,  // 3: rangefeed.v1.ReplaceRequest.replacements:type_name -> rangefeed.v1.Replacement
-	9,  // 4: rangefeed.v1.Replacement.old:type_name -> rangefeed.v1.Range
+	2,  // 4: rangefeed.v1.Replacement.old:type_name -> rangefeed.v1.HeldReplica
 	9,  // 5: rangefeed.v1.Replacement.ranges:type_name -> rangefeed.v1.Range
 	10, // 6: rangefeed.v1.ClusterNotes.timelines:type_name -> rangefeed.v1.Timeline
 	11, // 7: rangefeed.v1.ClusterNotes.lineage:type_name -> rangefeed.v1.Lineage

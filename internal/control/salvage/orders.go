@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -28,10 +29,10 @@ type Orders map[uint64][]*pb.Replacement
 // an outdated replica could keep a new range off its store for good. Wherever the steps stop, a new plan loses no more than this one.
 //
 // The new ranges get the ids from firstID on. There must be at least three stores, and they must include those of the sources.
-func (p Plan) Orders(stores []Store, firstID uint64) (destroy, create Orders) {
+func (p Plan) Orders(stores []Store, firstID uint64, lostUntil timestamp.TS) (destroy, create Orders) {
 	destroy, create = Orders{}, Orders{}
 	for _, r := range p.Outdated {
-		destroy[pb.StoreOf(r.Id)] = append(destroy[pb.StoreOf(r.Id)], &pb.Replacement{Old: r.Range})
+		destroy[pb.StoreOf(r.Id)] = append(destroy[pb.StoreOf(r.Id)], &pb.Replacement{Old: r})
 	}
 	given, bySource := map[uint64]int{}, map[*pb.HeldReplica]*pb.Replacement{}
 	for i, gap := range p.Gaps {
@@ -47,7 +48,7 @@ func (p Plan) Orders(stores []Store, firstID uint64) (destroy, create Orders) {
 		}
 		order := bySource[gap.Source]
 		if order == nil || gap.Source == nil {
-			order = &pb.Replacement{Old: old}
+			order = &pb.Replacement{Old: gap.Source, Barred: uint64(lostUntil)}
 			bySource[gap.Source], create[chosen[0].ID] = order, append(create[chosen[0].ID], order)
 		}
 		order.Ranges = append(order.Ranges, r)

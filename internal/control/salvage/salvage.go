@@ -29,6 +29,8 @@ type Plan struct {
 	Gaps []Gap
 	// Outdated are the replicas that have keys of some gap, and are the source of none.
 	Outdated []*pb.HeldReplica
+	// Uncopied counts the ranges of earlier recoveries that take no writes yet.
+	Uncopied int
 
 	version uint64 // The highest of any replica.
 }
@@ -57,6 +59,9 @@ func Find(replicas []*pb.HeldReplica) (Plan, error) {
 	inUse := func(r *pb.HeldReplica) bool { return working[r.RangeId].GetRange().ReplicaOn(pb.StoreOf(r.Id)) == r.Id }
 	for _, r := range withData {
 		plan.version = max(plan.version, r.Range.Version)
+		if r.Uncopied {
+			plan.Uncopied++
+		}
 		if r.Absorbs != 0 && inUse(r) {
 			absorbed[[2]uint64{r.Absorbs, pb.StoreOf(r.Id)}] = true
 		}

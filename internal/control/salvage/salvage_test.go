@@ -79,7 +79,7 @@ func TestNewRangesBeginAtTheirSourceAndSpanRacks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, create := plan.Orders([]Store{{2, "a", false}, {3, "b", true}, {4, "b", false}, {5, "c", false}, {1, "a", true}}, 10)
+	_, create := plan.Orders([]Store{{2, "a", false}, {3, "b", true}, {4, "b", false}, {5, "c", false}, {1, "a", true}}, 10, 0)
 	if len(create) != 1 || len(create[1]) != 1 || len(create[1][0].Ranges) != 2 {
 		t.Fatalf("one replica must become two ranges in one step, and the orders are %v", create)
 	}

@@ -88,7 +88,7 @@ func (a *actor) carryOut(plan salvage.Plan) (again bool) {
 	for _, gap := range plan.Gaps {
 		a.forgiveLoss(gap)
 	}
-	destroy, create := plan.Orders(stores, a.control.rangeIDs+1)
+	destroy, create := plan.Orders(stores, a.control.rangeIDs+1, 0)
 	a.control.rangeIDs += uint64(len(plan.Gaps))
 	a.count("recovery: outdated replicas", len(plan.Outdated))
 	for _, orders := range []salvage.Orders{destroy, create} {

@@ -40,6 +40,8 @@ const (
 	KindRejoinQuery
 	// KindThaw tells the right of a merge that the left has called it off. Its index and commit are the right's version and conf_version in that merge.
 	KindThaw
+	// KindUncopied asks an empty voter to support the leader of a recovered range.
+	KindUncopied
 )
 
 // hasBody reports whether a message of this kind has bytes of its own after its term.

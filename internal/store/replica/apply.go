@@ -64,10 +64,10 @@ func (ap *applier) apply(r *replica, e *raftpb.Entry) {
 	default:
 		tookEffect = ap.applyCommand(r, data[1:])
 	}
-	if l := r.leader; l != nil && !l.serving && !ap.ended && e.GetTerm() == l.term && r.voter() {
-		r.table.Inherit(ap.clock.HighestFence)
-		ap.roles.serve(r, 0)
-		ap.observer.Lead(r.desc, l.term)
+	if l := r.leader; l != nil && (!l.serving || l.uncopied) && !ap.ended && e.GetTerm() == l.term && r.voter() {
+		if l.uncopied = false; !l.serving {
+			ap.roles.takeOver(r)
+		}
 	}
 	ap.results.decide(r, e, tookEffect)
 }

@@ -104,7 +104,7 @@ func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
 		{RaftType: raftpb.MsgPreVote, Term: 9, LogTerm: 8, Index: 20, Commit: 9, Hint: 7},
 		{RaftType: raftpb.MsgHeartbeat, Term: 9, Commit: 9, Shared: 9},
 		*rejoin.Query{Incarnation: 2}.Message(), *rejoin.Answer{Incarnation: 2, Term: 7}.Message(),
-		{Kind: peers.KindFrozen, Term: 1}, {Kind: peers.KindThaw, Index: 1, Commit: 1}, {Kind: peers.KindRemoved}, {Kind: peers.KindNotLeading, Term: 7},
+		{Kind: peers.KindFrozen, Term: 1}, {Kind: peers.KindThaw, Index: 1, Commit: 1}, {Kind: peers.KindRemoved}, {Kind: peers.KindUncopied, Term: 7}, {Kind: peers.KindNotLeading, Term: 7},
 	} {
 		m.Range, m.From, m.To = 1, two, one
 		f.Add((&peers.Frame{Grants: []peers.Grant{{Range: 1, From: two, Term: 7}}, Messages: []peers.Message{m}}).Encode())

@@ -80,7 +80,8 @@ func (in *inbox) receive(m *peers.Message) {
 		}
 		return
 	}
-	invites := m.Kind == peers.KindRaft && (m.RaftType == raftpb.MsgApp || m.RaftType == raftpb.MsgPreVote || m.RaftType == raftpb.MsgVote)
+	invites := m.Kind == peers.KindUncopied ||
+		m.Kind == peers.KindRaft && (m.RaftType == raftpb.MsgApp || m.RaftType == raftpb.MsgPreVote || m.RaftType == raftpb.MsgVote)
 	r := in.replicas.byID[m.Range]
 	if invites && (r == nil || r.id < m.To) {
 		r = in.remover.findOrCreate(m.Range, m.To)
@@ -103,6 +104,8 @@ func (in *inbox) receive(m *peers.Message) {
 		in.merges.receiveFrozen(r, m)
 	case peers.KindThaw:
 		in.merges.receiveThaw(r, m)
+	case peers.KindUncopied:
+		in.supportUncopied(r, m)
 	case peers.KindRejoinAnswer:
 		in.receiveRejoinAnswer(r, m)
 	}

@@ -102,7 +102,7 @@ func (pr *proposer) followAdmin(r *replica, err error, then func(outcome)) bool 
 }
 
 func (r *replica) mayProposeAdmin() bool {
-	return r.serving() && !r.leader.adminInFlight && r.leader.transferUntil == 0
+	return r.serving() && !r.leader.uncopied && !r.leader.adminInFlight && r.leader.transferUntil == 0
 }
 
 // proposeAdmin proposes c, for the range as it is now, and reports whether it could.

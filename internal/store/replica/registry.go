@@ -22,19 +22,20 @@ type registry struct {
 	byKey    *btree.BTreeG[*replica] // Those that have data, by start key.
 	logBytes int                     // Of all their logs.
 
-	dirty       set  // Raft has news.
-	replicating set  // A leader whose followers do not have everything.
-	leaderless  set  // Knows of no leader that serves.
-	catchingUp  set  // Has not caught up since the store began.
-	merging     set  // Is the left of a merge.
-	mergeNews   bool // Some merge can go on without waiting for a tick.
+	dirty        set  // Raft has news.
+	replicating  set  // A leader whose followers do not have everything.
+	leaderless   set  // Knows of no leader that serves.
+	catchingUp   set  // Has not caught up since the store began.
+	merging      set  // Is the left of a merge.
+	awaitingCopy set  // Is empty, and supports the leader of a recovered range.
+	mergeNews    bool // Some merge can go on without waiting for a tick.
 }
 
 func newRegistry(newSet func() set) *registry {
 	return &registry{
 		byID:  map[uint64]*replica{},
 		byKey: btree.NewG(16, func(a, b *replica) bool { return bytes.Compare(a.desc.Start, b.desc.Start) < 0 }),
-		dirty: newSet(), replicating: newSet(), leaderless: newSet(), catchingUp: newSet(), merging: newSet(),
+		dirty: newSet(), replicating: newSet(), leaderless: newSet(), catchingUp: newSet(), merging: newSet(), awaitingCopy: newSet(),
 	}
 }
 
@@ -140,7 +141,7 @@ func (reg *registry) absorber(r *replica) *replica {
 
 // grantsTo returns the support that replicas here give to leaders on a store.
 func (reg *registry) grantsTo(store uint64) (grants []peers.Grant) {
-	reg.each(func(r *replica) {
+	reg.eachSupporter(func(r *replica) {
 		if r.grantedTo == store {
 			grants = append(grants, r.grant(r.grantedTerm))
 		}

@@ -40,8 +40,16 @@ func (ro *roles) followRole(r *replica, lead uint64) {
 	}
 	if lead == r.id && r.leader == nil {
 		r.leader = &leadership{term: r.term, proposed: r.log.Last(), lastAdminIndex: r.log.Last(), settled: ro.clock.Horizon}
+		ro.serveBeforeCopy(r)
 	}
 	ro.updateGrant(r)
+}
+
+// takeOver has a leader that has won an election serve.
+func (ro *roles) takeOver(r *replica) {
+	r.table.Inherit(ro.clock.HighestFence)
+	ro.serve(r, 0)
+	ro.observer.Lead(r.desc, r.leader.term)
 }
 
 // serve begins to take requests, and to resolve from floor.

@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/rejoin"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -20,9 +21,9 @@ import (
 func (mon *monitor) listReplicas() (held []*pb.HeldReplica) {
 	for _, rangeID := range slices.Sorted(maps.Keys(mon.replicas.byID)) {
 		r := mon.replicas.byID[rangeID]
-		h := &pb.HeldReplica{RangeId: rangeID, Id: r.id, Range: r.desc, Applied: r.applied, Absorbs: r.merge.GetRight().GetId()}
+		h := &pb.HeldReplica{RangeId: rangeID, Id: r.id, Range: r.desc, Applied: r.applied, Absorbs: r.merge.GetRight().GetId(), Copies: r.copies}
 		if r.desc != nil {
-			h.ProposedJoint = mon.proposedJoint(r)
+			h.ProposedJoint, h.Uncopied = mon.proposedJoint(r), r.leader != nil && r.leader.uncopied
 			h.LastWrite, h.Bytes, h.Leads = uint64(r.table.LastWrite), r.table.Bytes, mon.isFollowed(r)
 		}
 		held = append(held, h)
@@ -43,7 +44,7 @@ func (mon *monitor) isFollowed(r *replica) bool {
 // They get only the versions that the old one has applied. The rest of its log may never have been committed. And its
 // locks may be hours old, so one could commit below a checkpoint that consumers already have.
 func (lc *lifecycle) replace(order *pb.Replacement) error {
-	old := lc.replicas.byID[order.Old.GetId()]
+	old := lc.replicas.byID[order.Old.GetRangeId()]
 	if lc.hasReplaced(old, order) {
 		return nil
 	}
@@ -65,7 +66,8 @@ func (lc *lifecycle) replace(order *pb.Replacement) error {
 	}
 	for _, desc := range order.Ranges {
 		r := lc.create(desc, tableOf(image), &pb.ReplicaRecord{}, rejoin.NoPast(), false)
-		r.tail = recent.Unknown(r.table.LastWrite)
+		r.tail, r.salvaged = recent.Unknown(r.table.LastWrite), true
+		r.table.Bar(timestamp.TS(order.Barred))
 	}
 	lc.storage.requestSync()
 	for _, sp := range vacated {
@@ -84,8 +86,9 @@ func (lc *lifecycle) hasReplaced(old *replica, order *pb.Replacement) bool {
 }
 
 func (lc *lifecycle) checkReplacement(old *replica, order *pb.Replacement) error {
-	if order.Old != nil && (old == nil || old.desc == nil || !old.desc.SameEpoch(order.Old)) {
-		return fmt.Errorf("range %d has changed since it was listed", order.Old.Id)
+	// A range whose voters had yet to hear of it may have come to life since. It could then have commits after the loss, and a quorum without this store.
+	if was := order.Old; was != nil && (old == nil || old.desc == nil || !old.desc.SameEpoch(was.Range) || old.applied != was.Applied || old.copies != was.Copies) {
+		return fmt.Errorf("range %d has changed since it was listed", was.RangeId)
 	}
 	for _, desc := range order.Ranges {
 		if !usable(&pb.RangeImage{Range: desc, Index: firstIndex}) || desc.ReplicaOn(lc.peers.Self.Store) == 0 ||

@@ -311,6 +311,8 @@ func (sch *scheduler) evaluate(r *replica, req *Request) {
 		sch.awaitLookup(req, out.Lookup)
 	case out.Wait != nil:
 		sch.awaitLock(req, out.Wait, view.Impatient)
+	case out.Effects != nil && l.uncopied:
+		sch.refuseUncopied(req, out.Effects)
 	case out.Effects != nil:
 		sch.proposeEffects(r, req, out)
 	case !out.Certain && !sch.confirmed(r, req):

@@ -15,7 +15,7 @@ import (
 func (ro *roles) receiveSupport(p *peers.Peer, news support.News, grants []peers.Grant) {
 	ro.echoed = ro.echoed || news.Echoed
 	if news.Lost {
-		ro.replicas.each(func(r *replica) {
+		ro.replicas.eachSupporter(func(r *replica) {
 			if ro.setSupport(r, p.Store, 0); r.grantedTo == p.Store {
 				// What was lost may have said that it no longer leads, or wants us.
 				p.AddGrant(r.grant(r.grantedTerm))
@@ -43,9 +43,13 @@ func (ro *roles) updateGrant(r *replica) {
 		r.grantedTo = 0
 	}
 	if r.grantedTo == 0 && !r.gone && r.desc != nil && r.lead != 0 && r.lead != r.id {
-		r.grantedTo, r.grantedTerm = pb.StoreOf(r.lead), r.term
-		ro.peers.Get(r.grantedTo).AddGrant(r.grant(r.term))
+		ro.grantTo(r, pb.StoreOf(r.lead))
 	}
+}
+
+func (ro *roles) grantTo(r *replica, store uint64) {
+	r.grantedTo, r.grantedTerm = store, r.term
+	ro.peers.Get(store).AddGrant(r.grant(r.term))
 }
 
 func (ro *roles) receiveGrant(g peers.Grant) {
