@@ -9,7 +9,8 @@ The only tools were `--accept-old-stores` and `--abandon-timeline`. They needed 
 | Question | Options | Choice |
 |---|---|---|
 | Revive the range, or make a new one? | Force new members on the survivor, as TiKV does. Or give its versions to a range with a new id | A new range. The rules for old disks assume that a range's members change only through its log, and a survivor may hold keys that have since split off and still work. A new id also makes every message of the lost stores meaningless |
-| One voter at first, or three? | One would serve at once, whatever the size. Three must first copy the range to a second store | Three. Moves, rejoining and placement all assume that the count of voters never changes, and new commits would rest on one disk. The price is the copy, at 128 MiB/s from each survivor, shared by two receivers. **A survivor with more than about 3 GiB to copy therefore misses the target of 60 s** |
+| One voter at first, or three? | One would serve at once, whatever the size. Three must first copy the range to a second store | Three. Moves, rejoining and placement all assume that the count of voters never changes, and new commits would rest on one disk. The price is the copy, at 128 MiB/s from each survivor, shared by two receivers |
+| Must the checkpoint wait for that copy? | At first it did, so about 3 GiB on one survivor would have missed the target of 60 s. A faster copy only moves that limit. A leader could also serve alone until its first snapshot, but a second process on a copy of its disk could then be elected behind its back | No. The leader is elected with an empty log, so it knows that nothing was committed. Its empty voters support it as usual, and it refuses writes until its first entry commits. It ends transactions from before the loss without a write, since no store gives those another lock |
 | Apply the survivor's whole log? | That would save the last moments' commits | No. An entry that a later leader had replaced would become a commit that never was. A loss says that commits may be missing, and not that some may be invented |
 | Keep its locks? | That would finish more transactions | No. A survivor that lags has locks whose commits lie below checkpoints that consumers have |
 | Refuse earlier positions? | The old order did, so every consumer had to reload | No. A ledger cannot reload, and one lost range of 130,000 should not cost a reload of all. The consumer gets `data_lost`, and decides |
@@ -34,3 +35,4 @@ To replace a control node, we considered restarting the other two with a new `--
 - A backup whose timestamp was settled passed its final check, though it could have read a recovered range. We found that by reading the check.
 - The billing sink would have stopped for good at the period of the loss, since it can have more changes than the stores' audit. It now closes a period that is marked with such a loss on its own count.
 - A store first took all of its orders in one call, and one in each turn of its loop. With 4,000 ranges that call timed out, since the first ranges' snapshots made the turns slow. Orders now go in calls of 256.
+- A store checked only the epoch of a replica that it was told to replace. But a range of an interrupted recovery looks lost until its other voters have heard of it. If it came to life between the last survey and the order, its commits after the declared loss could vanish, and its other voters kept a quorum. We found that by reading, and `TestARangeThatHasComeToLifeSinceItWasListedIsNotReplaced` holds the fix.

@@ -223,7 +223,7 @@ func (rec *rangeRecovery) replace(ctx context.Context, plan salvage.Plan, timeli
 func (s *server) giveOrders(ctx context.Context, stores []placement.Store, orders salvage.Orders, timeline uint64) error {
 	for given := 0; ; given += replacementsPerCall {
 		busy := slices.DeleteFunc(slices.Clone(stores), func(store placement.Store) bool { return len(orders[store.Id]) <= given })
-		err := s.askStores(ctx, busy, func(ctx context.Context, i int, c pb.RangeRecoveryClient) error {
+		err := s.askStores(ctx, busy, timeline, func(ctx context.Context, i int, c pb.RangeRecoveryClient) error {
 			rest := orders[busy[i].Id][given:]
 			_, err := c.Replace(ctx, &pb.ReplaceRequest{Store: busy[i].Id, Timeline: timeline, Replacements: rest[:min(len(rest), replacementsPerCall)]})
 			return err
@@ -237,7 +237,7 @@ func (s *server) giveOrders(ctx context.Context, stores []placement.Store, order
 func (rec *rangeRecovery) listReplicas(ctx context.Context, timeline uint64) ([]*pb.HeldReplica, error) {
 	stores := rec.remaining()
 	lists := make([][]*pb.HeldReplica, len(stores))
-	err := rec.askStores(ctx, stores, func(ctx context.Context, i int, c pb.RangeRecoveryClient) error {
+	err := rec.askStores(ctx, stores, timeline, func(ctx context.Context, i int, c pb.RangeRecoveryClient) error {
 		resp, err := c.ListReplicas(ctx, &pb.ListReplicasRequest{Store: stores[i].Id, Timeline: timeline})
 		lists[i] = resp.GetReplicas()
 		return err
@@ -245,15 +245,15 @@ func (rec *rangeRecovery) listReplicas(ctx context.Context, timeline uint64) ([]
 	return slices.Concat(lists...), err
 }
 
-// askStores makes a call to each of the stores at once, and repeats it while that store is unavailable.
-func (s *server) askStores(ctx context.Context, stores []placement.Store, ask func(ctx context.Context, i int, c pb.RangeRecoveryClient) error) error {
+// askStores makes a call to each of the stores at once, and repeats it while that store is unavailable and the timeline lasts.
+func (s *server) askStores(ctx context.Context, stores []placement.Store, timeline uint64, ask func(ctx context.Context, i int, c pb.RangeRecoveryClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, storeAnswerTime)
 	defer cancel()
 	var g errgroup.Group
 	for i, store := range stores {
 		g.Go(func() error {
 			conn, err := s.conns.Get(store.Address)
-			for again := err == nil; again; again = status.Code(err) == codes.Unavailable && sleep.For(ctx, watchInterval) {
+			for again := err == nil; again; again = status.Code(err) == codes.Unavailable && s.timeline() == timeline && sleep.For(ctx, watchInterval) {
 				conn.ResetConnectBackoff()
 				err = ask(ctx, i, pb.NewRangeRecoveryClient(conn))
 			}

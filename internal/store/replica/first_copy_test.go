@@ -6,7 +6,9 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -84,7 +86,8 @@ func TestARecoveredRangeIsResolvedAndReadButNotWrittenUntilItIsCopied(t *testing
 
 func TestARecoveredRangeEndsEarlierTransactionsWithoutAWrite(t *testing.T) {
 	c := newPartsRig(t)
-	c.blind("a", "z").vote(0)
+	earlier := c.blind("a", "z")
+	earlier.vote(0)
 	c.client().lock("y", "b")
 	order := c.salvageOrder("z", 2, 1, 3)
 	for _, store := range []uint64{1, 3} {
@@ -94,6 +97,14 @@ func TestARecoveredRangeEndsEarlierTransactionsWithoutAWrite(t *testing.T) {
 	c.must(c.right.host.Replace(order))
 	c.hangUp(c.left)
 	c.expectEnd("abyz", 0)
+
+	c.withheld = 0
+	c.runInSession(time.Second)
+	late := earlier.part(1)
+	late.First = timestamp.TS(order.Barred) + 1
+	if reply := c.replyTo(c.right.submit(late)); reply.Errors[0].Retryable != sequence.Unavailable {
+		t.Errorf("the transaction has ended, and its late part got %v", reply)
+	}
 }
 
 // The first recovery's range looks lost to a second, since its other voters have yet to hear of it.
