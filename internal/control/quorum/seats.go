@@ -157,7 +157,8 @@ func (q *Quorum) checkMove(ctx context.Context, m move) error {
 		if peer == m.From && i >= 0 {
 			return httpapi.Conflict("the control node at peer address %s is running: stop it first", peer)
 		} else if peer != m.From && (i < 0 || !answers[i].Serving) {
-			return httpapi.Conflict("the control node at peer address %s is not serving, and only one may be replaced at a time: start it first", peer)
+			return httpapi.Conflict("the control node at peer address %s is not serving, and only one may be replaced at a time: start it first. "+
+				"If it has restarted and waits for %s, start a node with an empty directory there, or else see `rangefeed recover control --help`", peer, m.From)
 		}
 	}
 	return nil

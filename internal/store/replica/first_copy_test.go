@@ -6,7 +6,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
-	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -102,7 +101,7 @@ func TestARecoveredRangeEndsEarlierTransactionsWithoutAWrite(t *testing.T) {
 	c.runInSession(time.Second)
 	late := earlier.part(1)
 	late.First = timestamp.TS(order.Barred) + 1
-	if reply := c.replyTo(c.right.submit(late)); reply.Errors[0].Retryable != sequence.Unavailable {
+	if reply := c.replyTo(c.right.submit(late)); !txn.SaysBeginAgain(reply) || c.right.replica("z").leader.uncopied {
 		t.Errorf("the transaction has ended, and its late part got %v", reply)
 	}
 }

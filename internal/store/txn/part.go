@@ -176,8 +176,6 @@ func (r *Range) lockPart(p *Part, past *records) Outcome {
 	switch {
 	case p.readAt < r.First:
 		return Outcome{Reply: BeginAgain(ErrRestarted)}
-	case start < r.First: // It is blind, so its writer can just make another attempt. See [Table.Bar].
-		return Outcome{Reply: Unavailable()}
 	case p.readAt <= r.Horizon:
 		return Outcome{Reply: BeginAgain(errReadTooOld), Certain: true}
 	}
