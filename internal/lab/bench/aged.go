@@ -12,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/sleep"
@@ -30,6 +31,9 @@ const (
 	// While collecting, the horizon is raised every few seconds, to so far behind the checkpoint.
 	agedRetention, collectInterval = 20 * time.Second, 2 * time.Second
 
+	// restoreWindow is the load whose log is restored after the run.
+	restoreWindow = "restore"
+
 	factMemory     = "a store's MiB, page cache included:"
 	factReplay     = "the replay with previous values:"
 	factPartitions = "the snapshot in four partitions:"
@@ -42,6 +46,7 @@ var agedActs = []act{
 	{"previous", 20, nothing}, {"replay", 20, (*stage).replayAged},
 	{"snapshot", 20, agedSnapshots(factSnapshot, 1)}, {"partitions", 20, agedSnapshots(factPartitions, 4)},
 	{"collecting", mainWindow, (*stage).collect}, {"rebuild", 60, (*stage).rebuildStore},
+	{"backup", 20, agedBackup(factBackup, "backing up")}, {restoreWindow, mainWindow, agedBackup(factFastBackup, "with no limit", "--rate", "100GB")},
 }
 
 // Four stores have 512 MiB each. Three replicas of 12 ranges of 300 MB come to five times that.
@@ -54,8 +59,15 @@ func agedStores(c *Config) {
 func agedScenario(name, about string, readDelay time.Duration) Scenario {
 	return Scenario{
 		Name: name, About: about, NeedsOwnCluster: true, resize: agedStores, aged: true, readDelay: readDelay,
-		setUp: addPreviousReader, acts: agedActs, afterwards: (*stage).checkReads, separable: true, summarize: summarizeAged,
+		setUp: addPreviousReader, acts: agedActs, afterwards: (*stage).finishAged, separable: true, summarize: summarizeAged,
 	}
+}
+
+func (st *stage) finishAged(ctx context.Context) error {
+	if err := st.checkReads(ctx); err != nil || !slices.ContainsFunc(st.windows, func(w result.Window) bool { return w.Name == restoreWindow }) {
+		return err
+	}
+	return st.restoreAged(ctx)
 }
 
 // agedRows returns the rows that make each store hold cfg.HeldBytes, in whole commits.
@@ -67,8 +79,8 @@ func (st *stage) faultFile() string { return filepath.Join(st.cluster.Dir, "faul
 
 // ageStores prepares stores that have not started. Each process gets half of its store's memory,
 // or the least that it takes. The page cache gets what it leaves.
-func (st *stage) ageStores() {
-	for _, n := range st.cluster.Stores {
+func (st *stage) ageStores(c *cluster.Cluster) {
+	for _, n := range c.Stores {
 		n.Env = append(n.Env, faultseam.Env+"="+st.faultFile())
 		n.Args = append(slices.Clip(n.Args), "--memory", strconv.FormatInt(max(st.cfg.HeldBytes/heldPerMemory/2, minStoreMemory), 10))
 	}
@@ -93,10 +105,21 @@ func (st *stage) keepAged(ctx context.Context, readDelay time.Duration) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, st.zero.Add(seconds(st.plan.Seconds)))
 	defer cancel()
+	found := st.limitMemory(ctx, st.cluster)
+	if slices.Sort(found); st.unlimited == nil && len(found) > 0 {
+		st.note(factMemory+" limit", float64(st.cfg.HeldBytes/heldPerMemory>>20))
+		st.note(factMemory+" median before a trim", float64(found[len(found)/2]>>20))
+	}
+	return nil
+}
+
+// limitMemory trims the stores' cached files until ctx ends. It returns what each store took before each trim.
+func (st *stage) limitMemory(ctx context.Context, c *cluster.Cluster) (found []int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	limit := st.cfg.HeldBytes / heldPerMemory
-	var found []int64
 	every(ctx, trimInterval, func(int) {
-		for _, n := range st.cluster.Stores {
+		for _, n := range c.Stores {
 			used, err := trimPageCache(n.PID(), n.Dir, limit)
 			if found = append(found, used); err != nil {
 				st.unlimited = err
@@ -104,11 +127,7 @@ func (st *stage) keepAged(ctx context.Context, readDelay time.Duration) error {
 			}
 		}
 	})
-	if slices.Sort(found); st.unlimited == nil && len(found) > 0 {
-		st.note(factMemory+" limit", float64(limit>>20))
-		st.note(factMemory+" median before a trim", float64(found[len(found)/2]>>20))
-	}
-	return nil
+	return found
 }
 
 // readWhile gives take each change of a feed until either that or ctx ends. It returns the last checkpoint.
@@ -250,7 +269,7 @@ func summarizeAged(st *stage, s *summary) {
 	if rate := s.fact(factReplay + " times the live rate"); rate > 0 {
 		s.line("%s %.2f times the live rate.", factReplay, rate)
 	}
-	for _, prefix := range []string{factSnapshot, factPartitions, factRebuild, factReads, factChecked, factMemory} {
+	for _, prefix := range []string{factSnapshot, factPartitions, factRebuild, factBackup, factFastBackup, factRestore, factLogReplay, factReads, factChecked, factMemory} {
 		s.facts(prefix)
 	}
 }

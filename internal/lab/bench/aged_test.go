@@ -24,6 +24,9 @@ func TestAgedStoresPlayEveryPhaseAndAreChecked(t *testing.T) {
 	if s.fact(factReads+" checked") == 0 || s.fact(factChecked+" of keys that existed") == 0 || !strings.Contains(r.Summary, "History clean") {
 		t.Error(r)
 	}
+	if s.fact(factBackup+" MB") == 0 || s.fact(factRestore+" rows checked") < float64(agedRows(cfg).Count()) {
+		t.Errorf("the old rows were not backed up and restored:\n%s", r.Summary)
+	}
 	if strings.Contains(r.Summary, factMemory) == strings.Contains(r.Summary, "MEMORY WAS NOT LIMITED") {
 		t.Errorf("it does not say whether memory was limited:\n%s", r.Summary)
 	}

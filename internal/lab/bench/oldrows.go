@@ -165,15 +165,9 @@ func (st *stage) readOldRows(ctx context.Context, window string, o client.Option
 		return 0, err
 	}
 	defer r.Close()
-	var got rowSum
-	for batch, err := range r.Batches(ctx) {
-		if err != nil {
-			return 0, err
-		}
-		for c := range batch.All() {
-			got.add(c.Key, c.Value)
-		}
-		batch.Release()
+	got, err := sumFeed(ctx, r)
+	if err != nil {
+		return 0, err
 	}
 	if got != want {
 		return 0, &result.BrokenError{Consumer: window, Reason: fmt.Sprintf("complete: %d rows with digest %016x were written, and %d with digest %016x arrived",
@@ -182,4 +176,18 @@ func (st *stage) readOldRows(ctx context.Context, window string, o client.Option
 	w := result.Window{Name: window, From: first, To: min(int(st.now()/result.Second)+1, st.plan.Seconds)}
 	st.record(func(p *result.Part) { p.Windows = append(p.Windows, w) })
 	return float64(int(float64(got.count) / time.Since(began).Seconds())), nil
+}
+
+// sumFeed reads a feed to its end.
+func sumFeed(ctx context.Context, r *client.Reader) (got rowSum, _ error) {
+	for batch, err := range r.Batches(ctx) {
+		if err != nil {
+			return got, err
+		}
+		for c := range batch.All() {
+			got.add(c.Key, c.Value)
+		}
+		batch.Release()
+	}
+	return got, nil
 }

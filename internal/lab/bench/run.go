@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -80,6 +81,8 @@ type stage struct {
 	windows       []result.Window // One for each act.
 	oldRows       []oldCommit
 	unlimited     error // Why the memory of aged stores could not be limited.
+	backingUp     sync.Mutex
+	backedUpMB    float64
 	silenced      []*cluster.Node
 	plannedSurges []surge     // For the session, once there is one.
 	hotCommits    map[int]int // On the hot key, in each second.
@@ -218,7 +221,7 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 		return Target{}, err
 	}
 	if sc.aged {
-		st.ageStores()
+		st.ageStores(st.cluster)
 	}
 	for _, n := range st.cluster.Nodes() {
 		n.Binary = st.cfg.PreviousBinary
