@@ -359,7 +359,8 @@ func FuzzFiles(f *testing.F) {
 				t.Errorf("%v reads back as %v", m, same)
 			}
 		}
-		if block, err := expand(data, &pb.ArchiveSum{RawBytes: 1 << 12}, func(_, r change.Record) bool { return len(r.Change().Key) > 0 }); err == nil && len(block) > 0 {
+		visited := false
+		if err := expand(data, &pb.ArchiveSum{RawBytes: 1 << 12}, func(_, r change.Record) bool { return len(r.Change().Key) > 0 }, func(change.Record) { visited = true }); err == nil && visited {
 			t.Error("changes have passed for none")
 		}
 		if checkTiling(index.Spans) == nil && len(slices.DeleteFunc(index.Spans, func(s *pb.ArchiveRows) bool { return !s.Span().Contains([]byte("m")) })) != 1 {

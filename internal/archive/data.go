@@ -17,7 +17,8 @@ import (
 
 const (
 	// FileBytes is the size before compression at which a data file is full.
-	FileBytes = 32 << 20
+	FileBytes    = 32 << 20
+	maxFileBytes = 2 * FileBytes
 	// A block is compressed once it has blockBytes. Its last change may take it beyond that.
 	blockBytes    = 256 << 10
 	maxBlockBytes = 2*blockBytes + change.MaxValueBytes
@@ -76,48 +77,56 @@ func (a *Archive) writeData(ctx context.Context, prefix string, b *Builder) (ref
 	return ref, &pb.ArchiveSum{Count: b.sum.Count, Digest: b.sum.Digest, RawBytes: uint64(b.rawBytes)}, err
 }
 
-// readData returns a data file's records, if they have the right sum and each fits after the one before, which is nil at first.
+// readData returns a data file's records, once scanData has checked them.
 func (a *Archive) readData(ctx context.Context, ref *pb.ArchiveRef, want *pb.ArchiveSum, fits func(previous, r change.Record) bool) (change.Block, error) {
-	var data pb.ArchiveData
-	if ref != nil {
-		if err := a.follow(ctx, ref, &data); err != nil {
-			return nil, err
-		}
-	}
-	all, problem := expand(&data, want, fits)
-	if problem != nil {
-		return nil, a.faultf(ref.GetPath(), "is damaged: %w", problem)
+	all := make(change.Block, 0, min(want.GetRawBytes(), maxFileBytes))
+	if err := a.scanData(ctx, ref, want, fits, func(r change.Record) { all = all.AppendRecord(r) }); err != nil {
+		return nil, err
 	}
 	return all, nil
 }
 
-func expand(data *pb.ArchiveData, want *pb.ArchiveSum, fits func(previous, r change.Record) bool) (change.Block, error) {
-	all := make(change.Block, 0, min(want.GetRawBytes(), 2*FileBytes))
+// scanData visits a data file's records. It fails unless they have the right sum and each fits after the one before, which is nil at first.
+func (a *Archive) scanData(ctx context.Context, ref *pb.ArchiveRef, want *pb.ArchiveSum, fits func(previous, r change.Record) bool, visit func(change.Record)) error {
+	var data pb.ArchiveData
+	if ref != nil {
+		if err := a.follow(ctx, ref, &data); err != nil {
+			return err
+		}
+	}
+	if problem := expand(&data, want, fits, visit); problem != nil {
+		return a.faultf(ref.GetPath(), "is damaged: %w", problem)
+	}
+	return nil
+}
+
+func expand(data *pb.ArchiveData, want *pb.ArchiveSum, fits func(previous, r change.Record) bool, visit func(change.Record)) (err error) {
 	var block change.Block
-	for _, compressed := range data.Blocks {
-		var err error
-		if block, err = decompressor().DecodeAll(compressed, block[:0]); err != nil {
-			return nil, err
-		}
-		if len(all)+len(block) > cap(all) {
-			return nil, errors.New("it holds more than is recorded")
-		}
-		all = append(all, block...)
-	}
-	if err := all.Check(); err != nil {
-		return nil, err
-	}
 	var sum change.Sum
 	var previous change.Record
-	for r := range all.Records() {
-		if !fits(previous, r) {
-			return nil, fmt.Errorf("key %q at %s is out of place", r.Key(), r.TS())
+	var size uint64
+	for _, compressed := range data.Blocks {
+		previous = bytes.Clone(previous)
+		if block, err = decompressor().DecodeAll(compressed, block[:0]); err != nil {
+			return err
 		}
-		sum.Add(r)
-		previous = r
+		if size += uint64(len(block)); size > min(want.GetRawBytes(), maxFileBytes) {
+			return errors.New("it holds more than is recorded")
+		}
+		if err := block.Check(); err != nil {
+			return err
+		}
+		for r := range block.Records() {
+			if !fits(previous, r) {
+				return fmt.Errorf("key %q at %s is out of place", r.Key(), r.TS())
+			}
+			sum.Add(r)
+			visit(r)
+			previous = r
+		}
 	}
 	if found := (&pb.ArchiveSum{Count: sum.Count, Digest: sum.Digest}); !found.Matches(want) {
-		return nil, fmt.Errorf("it holds %s, and should hold %s", found.Describe("records"), want.Describe("records"))
+		return fmt.Errorf("it holds %s, and should hold %s", found.Describe("records"), want.Describe("records"))
 	}
-	return all, nil
+	return nil
 }

@@ -118,10 +118,19 @@ func (a *Archive) WriteRows(ctx context.Context, ts timestamp.TS, sp span.Span, 
 
 // ReadRows returns a span's rows, in key order, once it has checked them.
 func (a *Archive) ReadRows(ctx context.Context, rows *pb.ArchiveRows) (change.Block, error) {
-	sp := rows.Span()
-	return a.readData(ctx, rows.GetFile(), rows.GetSum(), func(previous, r change.Record) bool {
+	return a.readData(ctx, rows.GetFile(), rows.GetSum(), rowsFit(rows.Span()))
+}
+
+// ScanRows visits a span's rows in key order, without having all of them in memory. A row lasts for the call only.
+// If it fails, those that it has visited must not be used.
+func (a *Archive) ScanRows(ctx context.Context, rows *pb.ArchiveRows, visit func(change.Record)) error {
+	return a.scanData(ctx, rows.GetFile(), rows.GetSum(), rowsFit(rows.Span()), visit)
+}
+
+func rowsFit(sp span.Span) func(previous, r change.Record) bool {
+	return func(previous, r change.Record) bool {
 		return sp.Contains(r.Key()) && (previous == nil || previous.TS() == r.TS() && bytes.Compare(previous.Key(), r.Key()) < 0)
-	})
+	}
 }
 
 // NoteProgress records some spans that an unfinished backup need not write again.

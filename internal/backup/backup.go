@@ -9,25 +9,17 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/archive"
-	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const (
-	// With two calls to a store at once, one reads while the other uploads.
-	exportLanes = 2
-	// noteInterval is how often progress is recorded, and so how much work a kill can waste.
-	noteInterval = time.Second
-)
+// With several calls to a store at once, some read while others compress or upload.
+const exportLanes = 4
 
 // Options say how to take a backup.
 type Options struct {
@@ -196,24 +188,7 @@ func (b *backup) export(ctx context.Context) (err error) {
 		total += r.Bytes
 	}
 	b.meter.Begin("backing up", total)
-
-	tasks, running := errgroup.WithContext(ctx)
-	exporting, exported := context.WithCancel(running)
-	gaps := gapsBetween(b.done)
-	tasks.Go(func() error {
-		defer exported()
-		return b.spread(running, job{exportLanes, b.exportSome}, gaps)
-	})
-	tasks.Go(func() error {
-		for more := true; more; {
-			more = sleep.For(exporting, noteInterval)
-			if err := b.note(running); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return tasks.Wait()
+	return b.spreadAndNote(ctx, job{exportLanes, b.exportSome}, gapsBetween(b.done), b.note)
 }
 
 func (b *backup) exportSome(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {

@@ -1,14 +1,12 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,8 +20,6 @@ import (
 )
 
 const (
-	// How many calls each store gets at once.
-	loadLanes, countLanes = 3, 2
 	// A restored range has about half of what would split it by default. A smaller
 	// backup is cut into rangesPerStore for each store, so that all of them work.
 	maxRangeBytes, minRangeBytes, rangesPerStore = 320 << 20, 1 << 20, 4
@@ -175,45 +171,6 @@ func (r *restore) scatter(ctx context.Context) error {
 	}
 	r.log.Info("making ranges", "count", len(keys)+1)
 	return r.retry(ctx, func() error { return r.admin.SplitAndScatter(ctx, keys...) })
-}
-
-func (r *restore) loadRows(ctx context.Context, lacking []piece) error {
-	var total uint64
-	for _, p := range lacking {
-		total += r.plan.Spans[p.item].Sum.GetRawBytes()
-	}
-	r.meter.Begin("loading rows", total)
-	return r.spread(ctx, job{loadLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
-		rows := r.plan.Spans[p.item]
-		resp, err := store.Load(ctx, &pb.LoadRequest{Target: target, Start: p.span.Start, End: p.span.End, Location: r.from.Location(), Rows: rows})
-		if err == nil && bytes.Equal(resp.End, rows.End) {
-			r.meter.Add(rows.Sum.GetRawBytes())
-		}
-		return resp.GetEnd(), err
-	}}, lacking)
-}
-
-// count returns, for each of the backup's spans, the sum of what the stores hold above from and at or below until.
-func (r *restore) count(ctx context.Context, what string, from, until timestamp.TS) ([]pb.ArchiveSum, error) {
-	r.meter.Begin(what, r.plan.Manifest.Sum.GetRawBytes())
-	var mu sync.Mutex
-	sums := make([]pb.ArchiveSum, len(r.plan.Spans))
-	return sums, r.spread(ctx, job{countLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
-		sum, err := store.Count(ctx, &pb.CountRequest{Target: target, Start: p.span.Start, End: p.span.End, From: uint64(from), Until: uint64(until)})
-		if rows := r.plan.Spans[p.item]; err == nil && bytes.Equal(p.span.End, rows.End) {
-			r.meter.Add(rows.Sum.GetRawBytes())
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		sums[p.item].Add(sum)
-		return p.span.End, err
-	}}, r.pieces())
-}
-
-// countRows returns the spans in which the stores do not hold exactly the backup's rows.
-func (r *restore) countRows(ctx context.Context, what string) ([]piece, error) {
-	sums, err := r.count(ctx, what, 0, r.base())
-	return slices.DeleteFunc(r.pieces(), func(p piece) bool { return sums[p.item].Matches(r.plan.Spans[p.item].Sum) }), err
 }
 
 const mismatchAdvice = "if a second run ends like this, something else has written to the cluster, so start again from empty directories"

@@ -24,6 +24,8 @@ const (
 	roundTime = time.Minute
 	// watchInterval is how often control is asked which stores are up.
 	watchInterval = time.Second
+	// noteInterval is how often progress is recorded, and so how much work a kill can waste.
+	noteInterval = time.Second
 )
 
 // A piece is some keys of the job's item with that index.
@@ -40,10 +42,7 @@ type job struct {
 	call func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) (end []byte, err error)
 }
 
-var (
-	errNoLeader  = errors.New("a range has no leader")
-	errStoreDown = errors.New("it is down")
-)
+var errNoLeader = errors.New("a range has no leader")
 
 // spread returns once exactly one call has succeeded for each key of each piece.
 func (c *Cluster) spread(ctx context.Context, j job, pieces []piece) error {
@@ -68,6 +67,30 @@ func (c *Cluster) spread(ctx context.Context, j job, pieces []piece) error {
 		}
 	}
 	return nil
+}
+
+// spreadAndNote is spread, and calls note now and then meanwhile, and once more at the end.
+func (c *Cluster) spreadAndNote(ctx context.Context, j job, pieces []piece, note func(context.Context) error) error {
+	tasks, running := errgroup.WithContext(ctx)
+	working, done := context.WithCancel(running)
+	tasks.Go(func() error {
+		err := c.spread(running, j, pieces)
+		if err == nil { // Otherwise the group ends the notes, once it has this error.
+			done()
+		}
+		return err
+	})
+	tasks.Go(func() error {
+		defer done()
+		for more := true; more; {
+			more = sleep.For(working, noteInterval)
+			if err := note(running); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return tasks.Wait()
 }
 
 // A round gives each store the pieces that it leads, by one reading of the directory.
@@ -155,10 +178,14 @@ func (r *round) work(ctx context.Context, store uint64) error {
 		p := r.queues[store][0]
 		r.queues[store] = r.queues[store][1:]
 		r.mu.Unlock()
-		end, err := r.call(ctx, store, p)
+		var end []byte
+		err := r.callStore(ctx, store, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget) (err error) {
+			end, err = r.job.call(ctx, store, target, p)
+			return err
+		})
 		r.mu.Lock()
 		if err != nil {
-			r.failure, r.left = fmt.Errorf("store %d: %w", store, err), append(r.left, p)
+			r.failure, r.left = err, append(r.left, p)
 			if isRefusal(err) {
 				return r.failure
 			}
@@ -169,15 +196,15 @@ func (r *round) work(ctx context.Context, store uint64) error {
 	return nil
 }
 
-// call gives up on a store that control has found to be down, since one that is frozen never hangs up.
-func (r *round) call(ctx context.Context, store uint64, p piece) ([]byte, error) {
-	address, up := r.latest.Load().Stores[store]
+// callStore gives up on a store that control has found to be down, since one that is frozen never hangs up. It must run within spread.
+func (c *Cluster) callStore(ctx context.Context, store uint64, call func(context.Context, pb.BulkClient, *pb.StreamTarget) error) error {
+	address, up := c.latest.Load().Stores[store]
 	if !up {
-		return nil, errStoreDown
+		return fmt.Errorf("store %d: it is down", store)
 	}
-	conn, err := r.conns.Get(address)
+	conn, err := c.conns.Get(address)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("store %d: %w", store, err)
 	}
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -185,11 +212,30 @@ func (r *round) call(ctx context.Context, store uint64, p piece) ([]byte, error)
 	defer cancel()
 	watcher.Go(func() {
 		for sleep.For(ctx, watchInterval) {
-			if r.latest.Load().Stores[store] != address {
+			if c.latest.Load().Stores[store] != address {
 				cancel()
 			}
 		}
 	})
-	end, err := r.job.call(ctx, pb.NewBulkClient(conn), pb.NewStreamTarget(r.id(), 0, store), p)
-	return end, fromStatus(err)
+	if err = call(ctx, pb.NewBulkClient(conn), pb.NewStreamTarget(c.id(), 0, store)); err == nil || errors.As(err, new(followerError)) {
+		return err
+	}
+	return fmt.Errorf("store %d: %w", store, fromStatus(err))
+}
+
+// A followerError names its store already.
+type followerError struct{ error }
+
+func (f followerError) Unwrap() error { return f.error }
+
+// callFollowers calls, all at once, the followers that a leader has named.
+func (c *Cluster) callFollowers(ctx context.Context, leader *pb.LeaderPoint, call func(context.Context, pb.BulkClient, *pb.StreamTarget) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, store := range leader.GetFollowers() {
+		calls.Go(func() error { return c.callStore(ctx, store, call) })
+	}
+	if err := calls.Wait(); err != nil {
+		return followerError{err}
+	}
+	return nil
 }

@@ -7,13 +7,20 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/store/bulk"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func (s *store) newBulkServer() *bulk.Server {
 	return bulk.NewServer(bulk.Config{
 		Check: func(t *pb.StreamTarget) error { return t.Check(s.cluster, s.id, s.link.Timeline) },
-		Read:  s.history.Read, Submit: s.Submit, Restoring: s.closedForRestore,
+		Read:  s.history.Read, Submit: s.Submit, Restoring: s.closedForRestore, Engine: s.disk,
+		OnLoop: func(f func(*replica.Host) error) error {
+			if err, ran := get(s, func() error { return f(s.host) }); ran {
+				return err
+			}
+			return errNotRunning
+		},
 	})
 }
 
@@ -46,6 +53,10 @@ func (b bulkService) Load(ctx context.Context, req *pb.LoadRequest) (*pb.LoadRes
 	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.LoadResponse, error) { return s.bulk.Load(ctx, req) })
 }
 
-func (b bulkService) Count(ctx context.Context, req *pb.CountRequest) (*pb.ArchiveSum, error) {
-	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.ArchiveSum, error) { return s.bulk.Count(ctx, req) })
+func (b bulkService) LoadRows(ctx context.Context, req *pb.LoadRowsRequest) (*pb.LoadRowsResponse, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.LoadRowsResponse, error) { return s.bulk.LoadRows(ctx, req) })
+}
+
+func (b bulkService) Count(ctx context.Context, req *pb.CountRequest) (*pb.CountResponse, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.CountResponse, error) { return s.bulk.Count(ctx, req) })
 }

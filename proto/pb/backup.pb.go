@@ -169,10 +169,8 @@ type LoadRequest struct {
 	Target *StreamTarget          `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Start  []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End    []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	// Either a file, of whose rows those in the span are loaded, or a block in key order.
-	Location      *Location    `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
-	Rows          *ArchiveRows `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
-	Changes       []byte       `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
+	// A block in key order.
+	Changes       []byte `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,20 +222,6 @@ func (x *LoadRequest) GetStart() []byte {
 func (x *LoadRequest) GetEnd() []byte {
 	if x != nil {
 		return x.End
-	}
-	return nil
-}
-
-func (x *LoadRequest) GetLocation() *Location {
-	if x != nil {
-		return x.Location
-	}
-	return nil
-}
-
-func (x *LoadRequest) GetRows() *ArchiveRows {
-	if x != nil {
-		return x.Rows
 	}
 	return nil
 }
@@ -294,21 +278,251 @@ func (x *LoadResponse) GetEnd() []byte {
 	return nil
 }
 
+// A LeaderPoint is where a range's leader stood when it did its part of a call. A follower
+// does its own only in the same term, and once it has applied as much.
+type LeaderPoint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Range   uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Applied uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The stores of the other replicas that keep up with the leader.
+	Followers []uint64 `protobuf:"varint,4,rep,packed,name=followers,proto3" json:"followers,omitempty"`
+	// Those are all the others, and no replica's disk is full.
+	AllReady      bool `protobuf:"varint,5,opt,name=all_ready,json=allReady,proto3" json:"all_ready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderPoint) Reset() {
+	*x = LeaderPoint{}
+	mi := &file_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderPoint) ProtoMessage() {}
+
+func (x *LeaderPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderPoint.ProtoReflect.Descriptor instead.
+func (*LeaderPoint) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LeaderPoint) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *LeaderPoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaderPoint) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *LeaderPoint) GetFollowers() []uint64 {
+	if x != nil {
+		return x.Followers
+	}
+	return nil
+}
+
+func (x *LeaderPoint) GetAllReady() bool {
+	if x != nil {
+		return x.AllReady
+	}
+	return false
+}
+
+type LoadRowsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Target   *StreamTarget          `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Start    []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End      []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Location *Location              `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
+	Rows     *ArchiveRows           `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Absent in the call to the leader.
+	Leader        *LeaderPoint `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRowsRequest) Reset() {
+	*x = LoadRowsRequest{}
+	mi := &file_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRowsRequest) ProtoMessage() {}
+
+func (x *LoadRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRowsRequest.ProtoReflect.Descriptor instead.
+func (*LoadRowsRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LoadRowsRequest) GetTarget() *StreamTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *LoadRowsRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *LoadRowsRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *LoadRowsRequest) GetLocation() *Location {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *LoadRowsRequest) GetRows() *ArchiveRows {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *LoadRowsRequest) GetLeader() *LeaderPoint {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
+type LoadRowsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in LoadResponse.
+	End []byte `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	// A block with the file's first row, which has been left out.
+	FirstRow []byte `protobuf:"bytes,2,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	// Absent if the rows went through Raft's log. Otherwise only this replica has them.
+	Leader        *LeaderPoint `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRowsResponse) Reset() {
+	*x = LoadRowsResponse{}
+	mi := &file_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRowsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRowsResponse) ProtoMessage() {}
+
+func (x *LoadRowsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRowsResponse.ProtoReflect.Descriptor instead.
+func (*LoadRowsResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LoadRowsResponse) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *LoadRowsResponse) GetFirstRow() []byte {
+	if x != nil {
+		return x.FirstRow
+	}
+	return nil
+}
+
+func (x *LoadRowsResponse) GetLeader() *LeaderPoint {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
 type CountRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *StreamTarget          `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Start  []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End    []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Above from, and at or below until.
-	From          uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
-	Until         uint64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`
+	From  uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	Until uint64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`
+	// Absent in the call to the leader.
+	Leader        *LeaderPoint `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +534,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +547,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CountRequest) GetTarget() *StreamTarget {
@@ -371,6 +585,65 @@ func (x *CountRequest) GetUntil() uint64 {
 	return 0
 }
 
+func (x *CountRequest) GetLeader() *LeaderPoint {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
+type CountResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sum           *ArchiveSum            `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	Leader        *LeaderPoint           `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountResponse) Reset() {
+	*x = CountResponse{}
+	mi := &file_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountResponse) ProtoMessage() {}
+
+func (x *CountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
+func (*CountResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CountResponse) GetSum() *ArchiveSum {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
+func (x *CountResponse) GetLeader() *LeaderPoint {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
 type SurveyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -379,7 +652,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +664,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +677,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
 type SurveyResponse struct {
@@ -423,7 +696,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +708,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +721,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{6}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SurveyResponse) GetOrigin() *ArchiveOrigin {
@@ -490,7 +763,7 @@ type ProtectRequest struct {
 
 func (x *ProtectRequest) Reset() {
 	*x = ProtectRequest{}
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +775,7 @@ func (x *ProtectRequest) String() string {
 func (*ProtectRequest) ProtoMessage() {}
 
 func (x *ProtectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +788,7 @@ func (x *ProtectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectRequest.ProtoReflect.Descriptor instead.
 func (*ProtectRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{7}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProtectRequest) GetCluster() uint64 {
@@ -547,7 +820,7 @@ type ProtectResponse struct {
 
 func (x *ProtectResponse) Reset() {
 	*x = ProtectResponse{}
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +832,7 @@ func (x *ProtectResponse) String() string {
 func (*ProtectResponse) ProtoMessage() {}
 
 func (x *ProtectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +845,7 @@ func (x *ProtectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectResponse.ProtoReflect.Descriptor instead.
 func (*ProtectResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{8}
+	return file_backup_proto_rawDescGZIP(), []int{12}
 }
 
 // RestoreRecord is what control keeps of the one restore that a cluster can take.
@@ -595,7 +868,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +880,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +893,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreRecord) GetCluster() uint64 {
@@ -676,7 +949,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +961,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +974,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishRestoreRequest) GetCluster() uint64 {
@@ -733,22 +1006,41 @@ const file_backup_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x122\n" +
 	"\blocation\x18\x04 \x01(\v2\x16.rangefeed.v1.LocationR\blocation\x12\x0e\n" +
 	"\x02ts\x18\x05 \x01(\x04R\x02ts\x12(\n" +
-	"\x10bytes_per_second\x18\x06 \x01(\x04R\x0ebytesPerSecond\"\xe6\x01\n" +
+	"\x10bytes_per_second\x18\x06 \x01(\x04R\x0ebytesPerSecond\"\x83\x01\n" +
 	"\vLoadRequest\x122\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x18\n" +
+	"\achanges\x18\x06 \x01(\fR\achanges\" \n" +
+	"\fLoadResponse\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\fR\x03end\"\x8c\x01\n" +
+	"\vLeaderPoint\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x1c\n" +
+	"\tfollowers\x18\x04 \x03(\x04R\tfollowers\x12\x1b\n" +
+	"\tall_ready\x18\x05 \x01(\bR\ballReady\"\x83\x02\n" +
+	"\x0fLoadRowsRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x122\n" +
 	"\blocation\x18\x04 \x01(\v2\x16.rangefeed.v1.LocationR\blocation\x12-\n" +
-	"\x04rows\x18\x05 \x01(\v2\x19.rangefeed.v1.ArchiveRowsR\x04rows\x12\x18\n" +
-	"\achanges\x18\x06 \x01(\fR\achanges\" \n" +
-	"\fLoadResponse\x12\x10\n" +
-	"\x03end\x18\x01 \x01(\fR\x03end\"\x94\x01\n" +
+	"\x04rows\x18\x05 \x01(\v2\x19.rangefeed.v1.ArchiveRowsR\x04rows\x121\n" +
+	"\x06leader\x18\x06 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"t\n" +
+	"\x10LoadRowsResponse\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1b\n" +
+	"\tfirst_row\x18\x02 \x01(\fR\bfirstRow\x121\n" +
+	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\xc7\x01\n" +
 	"\fCountRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x04R\x05until\"\x0f\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\x121\n" +
+	"\x06leader\x18\x06 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"n\n" +
+	"\rCountResponse\x12*\n" +
+	"\x03sum\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x121\n" +
+	"\x06leader\x18\x02 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\x0f\n" +
 	"\rSurveyRequest\"\xaa\x02\n" +
 	"\x0eSurveyResponse\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12@\n" +
@@ -772,11 +1064,12 @@ const file_backup_proto_rawDesc = "" +
 	"\bfinished\x18\x06 \x01(\x04R\bfinished\"L\n" +
 	"\x14FinishRestoreRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1a\n" +
-	"\btimeline\x18\x02 \x01(\x06R\btimeline2\xc6\x01\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline2\x94\x02\n" +
 	"\x04Bulk\x12@\n" +
 	"\x06Export\x12\x1b.rangefeed.v1.ExportRequest\x1a\x19.rangefeed.v1.ArchiveRows\x12=\n" +
-	"\x04Load\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse\x12=\n" +
-	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x18.rangefeed.v1.ArchiveSum2\xfb\x02\n" +
+	"\x04Load\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse\x12I\n" +
+	"\bLoadRows\x12\x1d.rangefeed.v1.LoadRowsRequest\x1a\x1e.rangefeed.v1.LoadRowsResponse\x12@\n" +
+	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x1b.rangefeed.v1.CountResponse2\xfb\x02\n" +
 	"\aBackups\x12C\n" +
 	"\x06Survey\x12\x1b.rangefeed.v1.SurveyRequest\x1a\x1c.rangefeed.v1.SurveyResponse\x12F\n" +
 	"\aProtect\x12\x1c.rangefeed.v1.ProtectRequest\x1a\x1d.rangefeed.v1.ProtectResponse\x12H\n" +
@@ -796,59 +1089,71 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_backup_proto_goTypes = []any{
 	(*Location)(nil),             // 0: rangefeed.v1.Location
 	(*ExportRequest)(nil),        // 1: rangefeed.v1.ExportRequest
 	(*LoadRequest)(nil),          // 2: rangefeed.v1.LoadRequest
 	(*LoadResponse)(nil),         // 3: rangefeed.v1.LoadResponse
-	(*CountRequest)(nil),         // 4: rangefeed.v1.CountRequest
-	(*SurveyRequest)(nil),        // 5: rangefeed.v1.SurveyRequest
-	(*SurveyResponse)(nil),       // 6: rangefeed.v1.SurveyResponse
-	(*ProtectRequest)(nil),       // 7: rangefeed.v1.ProtectRequest
-	(*ProtectResponse)(nil),      // 8: rangefeed.v1.ProtectResponse
-	(*RestoreRecord)(nil),        // 9: rangefeed.v1.RestoreRecord
-	(*FinishRestoreRequest)(nil), // 10: rangefeed.v1.FinishRestoreRequest
-	nil,                          // 11: rangefeed.v1.SurveyResponse.StoresEntry
-	(*StreamTarget)(nil),         // 12: rangefeed.v1.StreamTarget
-	(*ArchiveRows)(nil),          // 13: rangefeed.v1.ArchiveRows
-	(*ArchiveOrigin)(nil),        // 14: rangefeed.v1.ArchiveOrigin
-	(*Lineage)(nil),              // 15: rangefeed.v1.Lineage
-	(*ArchiveSum)(nil),           // 16: rangefeed.v1.ArchiveSum
+	(*LeaderPoint)(nil),          // 4: rangefeed.v1.LeaderPoint
+	(*LoadRowsRequest)(nil),      // 5: rangefeed.v1.LoadRowsRequest
+	(*LoadRowsResponse)(nil),     // 6: rangefeed.v1.LoadRowsResponse
+	(*CountRequest)(nil),         // 7: rangefeed.v1.CountRequest
+	(*CountResponse)(nil),        // 8: rangefeed.v1.CountResponse
+	(*SurveyRequest)(nil),        // 9: rangefeed.v1.SurveyRequest
+	(*SurveyResponse)(nil),       // 10: rangefeed.v1.SurveyResponse
+	(*ProtectRequest)(nil),       // 11: rangefeed.v1.ProtectRequest
+	(*ProtectResponse)(nil),      // 12: rangefeed.v1.ProtectResponse
+	(*RestoreRecord)(nil),        // 13: rangefeed.v1.RestoreRecord
+	(*FinishRestoreRequest)(nil), // 14: rangefeed.v1.FinishRestoreRequest
+	nil,                          // 15: rangefeed.v1.SurveyResponse.StoresEntry
+	(*StreamTarget)(nil),         // 16: rangefeed.v1.StreamTarget
+	(*ArchiveRows)(nil),          // 17: rangefeed.v1.ArchiveRows
+	(*ArchiveSum)(nil),           // 18: rangefeed.v1.ArchiveSum
+	(*ArchiveOrigin)(nil),        // 19: rangefeed.v1.ArchiveOrigin
+	(*Lineage)(nil),              // 20: rangefeed.v1.Lineage
 }
 var file_backup_proto_depIdxs = []int32{
-	12, // 0: rangefeed.v1.ExportRequest.target:type_name -> rangefeed.v1.StreamTarget
+	16, // 0: rangefeed.v1.ExportRequest.target:type_name -> rangefeed.v1.StreamTarget
 	0,  // 1: rangefeed.v1.ExportRequest.location:type_name -> rangefeed.v1.Location
-	12, // 2: rangefeed.v1.LoadRequest.target:type_name -> rangefeed.v1.StreamTarget
-	0,  // 3: rangefeed.v1.LoadRequest.location:type_name -> rangefeed.v1.Location
-	13, // 4: rangefeed.v1.LoadRequest.rows:type_name -> rangefeed.v1.ArchiveRows
-	12, // 5: rangefeed.v1.CountRequest.target:type_name -> rangefeed.v1.StreamTarget
-	14, // 6: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	11, // 7: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
-	9,  // 8: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
-	15, // 9: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
-	14, // 10: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
-	1,  // 11: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
-	2,  // 12: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
-	4,  // 13: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
-	5,  // 14: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
-	7,  // 15: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
-	9,  // 16: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
-	9,  // 17: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
-	10, // 18: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
-	13, // 19: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 20: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
-	16, // 21: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.ArchiveSum
-	6,  // 22: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
-	8,  // 23: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
-	9,  // 24: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
-	9,  // 25: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
-	9,  // 26: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 2: rangefeed.v1.LoadRequest.target:type_name -> rangefeed.v1.StreamTarget
+	16, // 3: rangefeed.v1.LoadRowsRequest.target:type_name -> rangefeed.v1.StreamTarget
+	0,  // 4: rangefeed.v1.LoadRowsRequest.location:type_name -> rangefeed.v1.Location
+	17, // 5: rangefeed.v1.LoadRowsRequest.rows:type_name -> rangefeed.v1.ArchiveRows
+	4,  // 6: rangefeed.v1.LoadRowsRequest.leader:type_name -> rangefeed.v1.LeaderPoint
+	4,  // 7: rangefeed.v1.LoadRowsResponse.leader:type_name -> rangefeed.v1.LeaderPoint
+	16, // 8: rangefeed.v1.CountRequest.target:type_name -> rangefeed.v1.StreamTarget
+	4,  // 9: rangefeed.v1.CountRequest.leader:type_name -> rangefeed.v1.LeaderPoint
+	18, // 10: rangefeed.v1.CountResponse.sum:type_name -> rangefeed.v1.ArchiveSum
+	4,  // 11: rangefeed.v1.CountResponse.leader:type_name -> rangefeed.v1.LeaderPoint
+	19, // 12: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	15, // 13: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
+	13, // 14: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
+	20, // 15: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
+	19, // 16: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
+	1,  // 17: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
+	2,  // 18: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
+	5,  // 19: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
+	7,  // 20: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
+	9,  // 21: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
+	11, // 22: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
+	13, // 23: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
+	13, // 24: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
+	14, // 25: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
+	17, // 26: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 27: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
+	6,  // 28: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
+	8,  // 29: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
+	10, // 30: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
+	12, // 31: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
+	13, // 32: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
+	13, // 33: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
+	13, // 34: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -865,7 +1170,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

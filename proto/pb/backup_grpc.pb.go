@@ -22,9 +22,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Bulk_Export_FullMethodName = "/rangefeed.v1.Bulk/Export"
-	Bulk_Load_FullMethodName   = "/rangefeed.v1.Bulk/Load"
-	Bulk_Count_FullMethodName  = "/rangefeed.v1.Bulk/Count"
+	Bulk_Export_FullMethodName   = "/rangefeed.v1.Bulk/Export"
+	Bulk_Load_FullMethodName     = "/rangefeed.v1.Bulk/Load"
+	Bulk_LoadRows_FullMethodName = "/rangefeed.v1.Bulk/LoadRows"
+	Bulk_Count_FullMethodName    = "/rangefeed.v1.Bulk/Count"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -39,8 +40,10 @@ type BulkClient interface {
 	// Load writes versions at their own timestamps, without locks, and not to the feed.
 	// Only a cluster that is being restored takes it. The span must lie in one range.
 	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
-	// Count sums the versions of a span, which the store must lead in full.
-	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*ArchiveSum, error)
+	// LoadRows is Load for the rows of a data file, but for its first. It goes to the leader, and then to the followers that it names.
+	LoadRows(ctx context.Context, in *LoadRowsRequest, opts ...grpc.CallOption) (*LoadRowsResponse, error)
+	// Count sums one replica's versions of a span. It goes to the leader and its followers in the same way.
+	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 }
 
 type bulkClient struct {
@@ -71,9 +74,19 @@ func (c *bulkClient) Load(ctx context.Context, in *LoadRequest, opts ...grpc.Cal
 	return out, nil
 }
 
-func (c *bulkClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*ArchiveSum, error) {
+func (c *bulkClient) LoadRows(ctx context.Context, in *LoadRowsRequest, opts ...grpc.CallOption) (*LoadRowsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ArchiveSum)
+	out := new(LoadRowsResponse)
+	err := c.cc.Invoke(ctx, Bulk_LoadRows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *bulkClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CountResponse)
 	err := c.cc.Invoke(ctx, Bulk_Count_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -93,8 +106,10 @@ type BulkServer interface {
 	// Load writes versions at their own timestamps, without locks, and not to the feed.
 	// Only a cluster that is being restored takes it. The span must lie in one range.
 	Load(context.Context, *LoadRequest) (*LoadResponse, error)
-	// Count sums the versions of a span, which the store must lead in full.
-	Count(context.Context, *CountRequest) (*ArchiveSum, error)
+	// LoadRows is Load for the rows of a data file, but for its first. It goes to the leader, and then to the followers that it names.
+	LoadRows(context.Context, *LoadRowsRequest) (*LoadRowsResponse, error)
+	// Count sums one replica's versions of a span. It goes to the leader and its followers in the same way.
+	Count(context.Context, *CountRequest) (*CountResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -111,7 +126,10 @@ func (UnimplementedBulkServer) Export(context.Context, *ExportRequest) (*Archive
 func (UnimplementedBulkServer) Load(context.Context, *LoadRequest) (*LoadResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Load not implemented")
 }
-func (UnimplementedBulkServer) Count(context.Context, *CountRequest) (*ArchiveSum, error) {
+func (UnimplementedBulkServer) LoadRows(context.Context, *LoadRowsRequest) (*LoadRowsResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method LoadRows not implemented")
+}
+func (UnimplementedBulkServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Count not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
@@ -171,6 +189,24 @@ func _Bulk_Load_Handler(srv interface{}, ctx context.Context, dec func(interface
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_LoadRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LoadRowsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).LoadRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_LoadRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).LoadRows(ctx, req.(*LoadRowsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Bulk_Count_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CountRequest)
 	if err := dec(in); err != nil {
@@ -203,6 +239,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Load",
 			Handler:    _Bulk_Load_Handler,
+		},
+		{
+			MethodName: "LoadRows",
+			Handler:    _Bulk_LoadRows_Handler,
 		},
 		{
 			MethodName: "Count",

@@ -1,7 +1,7 @@
 // Package bulk moves whole spans between a store and a backup location.
 //
-// It reads through package history, and so under the store's budget for scans, and writes by submitting ordinary
-// requests. Compression and all I/O on the location happen on the caller's goroutine, and never on the store's loop.
+// A backup reads through package history, and so under the store's budget for scans. A restore ingests tables, or submits
+// ordinary requests. Compression, the making of tables and all I/O on the location happen on the caller's goroutine, and never on the store's loop.
 package bulk
 
 import (
@@ -17,12 +17,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // maxFiles bounds the data files that a store has in memory. Further calls wait.
-const maxFiles = 3
+const maxFiles = 4
 
 // Config connects a Server to its store.
 type Config struct {
@@ -32,6 +33,10 @@ type Config struct {
 	Read func(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// Submit queues requests for the loop.
 	Submit func([]*replica.Request)
+	// OnLoop runs a function on the store's loop, and returns its error.
+	OnLoop func(func(*replica.Host) error) error
+	// Engine is only for making stages.
+	Engine engine.Engine
 	// Restoring asks control whether the cluster is being restored.
 	Restoring func(context.Context) (bool, error)
 }

@@ -52,26 +52,10 @@ func (s *Server) Load(ctx context.Context, req *pb.LoadRequest) (*pb.LoadRespons
 	if err := s.permit.check(ctx, s.cfg.Restoring); err != nil {
 		return nil, err
 	}
-	sp := span.Span{Start: req.Start, End: req.End}
-	if req.Rows == nil {
-		if err := change.Block(req.Changes).Check(); err != nil {
-			return nil, status.Error(codes.InvalidArgument, err.Error())
-		}
-		return s.load(ctx, sp, req.Changes)
+	if err := change.Block(req.Changes).Check(); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	from, err := s.open(req.Location)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.files.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.files.Release(1)
-	rows, err := from.ReadRows(ctx, req.Rows)
-	if err != nil {
-		return nil, locationError(err)
-	}
-	return s.load(ctx, sp, rows)
+	return s.load(ctx, span.Span{Start: req.Start, End: req.End}, req.Changes)
 }
 
 // An entry is some changes that have been submitted.
@@ -126,7 +110,7 @@ func (s *Server) submit(changes []change.Change) entry {
 	s.cfg.Submit([]*replica.Request{{Command: txn.LoadChanges(changes), Done: func(refusal any, err error) {
 		switch tooOld, _ := refusal.(*timestamp.TooOldError); {
 		case tooOld != nil:
-			err = status.Errorf(codes.Aborted, "the garbage-collection horizon, %s, has passed the backup's timestamp: restore into a new cluster", tooOld.Horizon)
+			err = tooOldError(tooOld)
 		case err != nil:
 			err = status.Error(codes.Unavailable, err.Error())
 		case refusal != nil: // A load has no reply of its own, and is refused like a prewrite for lack of room.
@@ -137,19 +121,6 @@ func (s *Server) submit(changes []change.Change) entry {
 	return e
 }
 
-// Count implements pb.BulkServer.
-func (s *Server) Count(ctx context.Context, req *pb.CountRequest) (*pb.ArchiveSum, error) {
-	sum := &pb.ArchiveSum{}
-	read := &pb.HistoryRequest{
-		Target: req.Target, Kind: pb.HistoryRequest_KIND_KEPT_SUM, From: req.From, Until: req.Until,
-		Parts: []*pb.HistoryPart{{Start: req.Start, End: req.End}},
-	}
-	for len(read.Parts) > 0 {
-		resp, err := s.readStep(ctx, read)
-		if err != nil {
-			return nil, err
-		}
-		sum.Add(&pb.ArchiveSum{Count: resp.Count, Digest: resp.Digest})
-	}
-	return sum, nil
+func tooOldError(e *timestamp.TooOldError) error {
+	return status.Errorf(codes.Aborted, "the garbage-collection horizon, %s, has passed the backup's timestamp: restore into a new cluster", e.Horizon)
 }

@@ -79,7 +79,7 @@ type View interface {
 // A Pair is a key and its value.
 type Pair struct{ Key, Value []byte }
 
-// A Stage gathers the replacement for some keys without showing it.
+// A Stage gathers many keys without showing them.
 type Stage interface {
 	// Set takes keys in ascending order, each within the stage's bounds.
 	Set(key, value []byte) error
@@ -89,7 +89,7 @@ type Stage interface {
 	Discard()
 }
 
-// An Engine has one writer. Only NewStage may be called from other goroutines.
+// An Engine has one writer. Only NewStage and NewAddition may be called from other goroutines.
 // It copies what it is given. A failed write is fatal and does not return.
 type Engine interface {
 	Reader
@@ -113,6 +113,8 @@ type Engine interface {
 
 	// NewStage prepares to replace all keys within bounds, which must ascend.
 	NewStage(bounds ...Bounds) Stage
+	// NewAddition prepares to add keys within bounds, and to keep the others there.
+	NewAddition(Bounds) Stage
 	// Install commits a finished stage and some pairs outside it, as one group.
 	Install(Stage, []Pair)
 }

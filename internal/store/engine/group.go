@@ -20,6 +20,7 @@ const (
 	opTruncate
 	opTable   // The name of a staged table.
 	opReplace // The bounds of a staged table.
+	opAdd     // The same, if it deletes nothing.
 )
 
 type op struct {
@@ -36,7 +37,7 @@ func (o op) touches(b Bounds) bool {
 	switch o.kind {
 	case opSet, opDelete:
 		return b.Contains(o.key)
-	case opDeleteRange, opReplace:
+	case opDeleteRange, opReplace, opAdd:
 		return bytes.Compare(o.key, b.Upper) < 0 && bytes.Compare(b.Lower, o.value) < 0
 	}
 	return false
@@ -60,7 +61,7 @@ func opsOf(group []byte) iter.Seq[op] {
 	return func(yield func(op) bool) {
 		for in := wire.NewReader(group); in.More(); {
 			o := op{in.Uint(), in.Bytes(), in.Bytes()}
-			if in.Err() != nil || o.kind < opSet || o.kind > opReplace {
+			if in.Err() != nil || o.kind < opSet || o.kind > opAdd {
 				yield(op{})
 				return
 			}

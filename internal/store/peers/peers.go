@@ -166,3 +166,11 @@ func (s *Set) Receive(header *support.Header) (*Peer, support.News) {
 func (s *Set) HasRoom(desc *pb.Range) bool {
 	return desc.HasQuorum(func(id uint64) bool { return s.Local(id) || s.Alive(id) && !s.Of(id).full })
 }
+
+// Full reports whether the disk of a replica's store, which may be this one, has only its reserve left.
+func (s *Set) Full(replica uint64) bool {
+	if s.Local(replica) {
+		return s.Self.Full
+	}
+	return s.Of(replica).full
+}

@@ -43,8 +43,7 @@ func (e *Effects) Loads() bool { return e.op == opLoad }
 
 func (a *Applier) load(t *Table, e *Effects) {
 	for i, w := range e.Writes {
-		// The transaction's start is not in a backup. No client of this cluster can have begun that early.
-		v := mvcc.Version{Key: w.Key, TS: e.loadedAt[i], Kind: w.kind, Start: e.loadedAt[i] - 1, Value: w.value}
+		v := mvcc.Restored(w.Key, e.loadedAt[i], w.kind, w.value)
 		a.write(t, v)
 		t.LastLoaded = max(t.LastLoaded, v.TS)
 	}
