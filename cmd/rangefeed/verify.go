@@ -51,6 +51,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 		Example: `  rangefeed verify                                # a minute, with a new seed
   rangefeed verify --seed 7 --faults kill,reshape # only these
   rangefeed verify --bulk 5000                    # under heavy load
+  rangefeed verify --restore                      # with a backup and a restore
   rangefeed verify --soak --duration 30m          # resources must end level too`,
 	}
 	f := cmd.Flags()
@@ -70,6 +71,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.IntVar(&cfg.Shards, "shards", cfg.Shards, "number of shards among the capture nodes")
 	f.BoolVar(&cfg.Soak, "soak", false, "also check that memory, disk, goroutines and file descriptors end level")
 	f.StringVar(&cfg.PreviousBinary, "previous-binary", "", "begin with the release in this `FILE`, and upgrade, roll back and upgrade again under the load")
+	f.BoolVar(&cfg.Restore, "restore", false, "also keep a log and take a backup amid the faults, restore them into a second cluster, and check that")
 	f.StringVar(&cfg.Dir, "dir", "", "empty `DIR` for the nodes' data, logs and the history (default: a temporary one)")
 	f.BoolVar(&cfg.Keep, "keep", false, "keep that directory after a pass too")
 	asJSON := jsonFlag(cmd)
@@ -91,6 +93,9 @@ the command that repeats the run. It needs Linux, but not root.`,
 		}
 		if cfg.PreviousBinary != "" && (cfg.Controls < 3 || cfg.Captures != 0 && cfg.Captures < 2*cfg.Shards || cfg.Soak) {
 			return usageErrorf("--previous-binary restarts every node with a permit, so it needs three control nodes, two capture nodes for each shard, and no --soak")
+		}
+		if cfg.Restore && (cfg.Captures == 0 || cfg.PreviousBinary != "") {
+			return usageErrorf("--restore needs a capture node for the log, and no --previous-binary")
 		}
 		if !f.Changed("seed") {
 			cfg.Seed = uint64(rand.Uint32())

@@ -94,6 +94,11 @@ func (w *Workload) ack(ctx context.Context, dice *rand.Rand, ts history.TS) erro
 // and just above it, while it rises, once it has, and once the garbage is gone.
 func (w *Workload) collect(ctx context.Context, dice *rand.Rand) {
 	horizon, force := w.nearCommit(dice, w.collectable()), !oneIn(dice, 8)
+	if spared := w.spared.Load(); spared != nil {
+		if horizon = min(horizon, *spared); horizon == 0 {
+			return
+		}
+	}
 	var racers sync.WaitGroup
 	defer racers.Wait()
 	race := func() {

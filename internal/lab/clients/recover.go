@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,10 +80,16 @@ func (w *Workload) Await(what string, attempt func(context.Context) error) bool 
 	return w.Expect(what, w.insist(attempt))
 }
 
+// AwaitTimestamp is Await for a fresh timestamp.
+func (w *Workload) AwaitTimestamp() (ts history.TS, ok bool) {
+	ok = w.Await("the oracle answers", func(ctx context.Context) (err error) { ts, err = w.timestamp(ctx); return err })
+	return ts, ok
+}
+
 // catchUp waits for every standing consumer to pass a fresh timestamp.
 func (w *Workload) catchUp(what string) bool {
-	var target history.TS
-	if !w.Await("the oracle answers", func(ctx context.Context) (err error) { target, err = w.timestamp(ctx); return err }) {
+	target, ok := w.AwaitTimestamp()
+	if !ok {
 		return false
 	}
 	met, deadline := true, w.Now()+w.cfg.Patience
@@ -137,13 +144,19 @@ func (w *Workload) writeEverywhere(ctx context.Context) error {
 	})
 }
 
-// readEverything scans by hand, because client-go passes over empty values.
-func (w *Workload) readEverything(ctx context.Context) (err error) {
+func (w *Workload) readEverything(ctx context.Context) error { return w.scanEverything(ctx, 0, 0) }
+
+// scanEverything reads at a timestamp, or at a fresh one if that is zero. Unless asOf is zero, the result must be the state
+// as of then instead. It scans by hand, because client-go passes over empty values.
+func (w *Workload) scanEverything(ctx context.Context, at, asOf history.TS) (err error) {
 	span := w.keys.all()
 	read := history.Read{Interval: w.Since(w.Now()), Scan: &span, Final: true}
-	if read.TS, err = w.timestamp(ctx); err != nil {
-		return err
+	if at == 0 {
+		if at, err = w.timestamp(ctx); err != nil {
+			return err
+		}
 	}
+	read.TS = cmp.Or(asOf, at)
 	for from, done := string(span.Start), false; !done; {
 		var end string
 		reply, err := w.send(ctx, from, func(rangeEnd string) *tikvrpc.Request {
@@ -151,7 +164,7 @@ func (w *Workload) readEverything(ctx context.Context) (err error) {
 				end = string(span.End)
 			}
 			return tikvrpc.NewRequest(tikvrpc.CmdScan,
-				&kvrpcpb.ScanRequest{StartKey: []byte(from), EndKey: []byte(end), Limit: scanRows, Version: uint64(read.TS)})
+				&kvrpcpb.ScanRequest{StartKey: []byte(from), EndKey: []byte(end), Limit: scanRows, Version: uint64(at)})
 		})
 		if err != nil {
 			return err

@@ -82,6 +82,7 @@ type Workload struct {
 	calm    atomic.Bool   // Once set, consumers stop stalling and hanging up.
 	horizon atomic.Uint64 // The last that control showed.
 	newest  atomic.Uint64 // The highest timestamp that the oracle has given.
+	spared  atomic.Pointer[history.TS]
 	ledger  ledger
 	// backlogTurn is held by the one consumer with a backlog that is decoding a line.
 	backlogTurn sync.Mutex
@@ -93,8 +94,7 @@ type Workload struct {
 	background sync.WaitGroup
 }
 
-// Open connects, opens the bank and starts the standing consumers.
-func Open(ctx context.Context, cfg Config) (_ *Workload, err error) {
+func connect(ctx context.Context, cfg Config) (_ *Workload, err error) {
 	w := &Workload{Recorder: history.NewRecorder(cfg.Process), cfg: cfg, keys: keyspace{cfg.Prefix, cfg.Process, cfg.Bulk > 0},
 		web: &http.Client{Transport: &http.Transport{}}}
 	w.life, w.stop = context.WithCancel(ctx)
@@ -106,6 +106,15 @@ func Open(ctx context.Context, cfg Config) (_ *Workload, err error) {
 	}
 	w.db = w.own.TiKV()
 	w.send = rawtxn.Stock(w.db)
+	return w, nil
+}
+
+// Open connects, opens the bank and starts the standing consumers.
+func Open(ctx context.Context, cfg Config) (_ *Workload, err error) {
+	w, err := connect(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
 	defer func() {
 		if err != nil {
 			w.Close()

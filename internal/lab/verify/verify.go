@@ -74,6 +74,10 @@ type Config struct {
 	Soak bool
 	// With a PreviousBinary, the cluster begins with that, and is upgraded, rolled back and upgraded again under the load.
 	PreviousBinary string
+	// Restore also keeps a log and takes a backup amid the faults, restores them into a second cluster, and checks that one too.
+	// It is off by default since forced collections must then spare the log, which makes them milder. Turn it on
+	// after a change to backups, snapshots or the engine. See journal/restore-by-ingestion.md.
+	Restore bool
 
 	Binary   string    // Default: the running one.
 	Dir      string    // Default: a temporary one. It must be empty.
@@ -120,6 +124,7 @@ func (c Config) Command() string {
 	flag("shards", c.Shards, d.Shards)
 	flag("soak", c.Soak, d.Soak)
 	flag("previous-binary", c.PreviousBinary, d.PreviousBinary)
+	flag("restore", c.Restore, d.Restore)
 	return line
 }
 
@@ -130,20 +135,23 @@ func Run(ctx context.Context, cfg Config) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	h, usage, err := record(ctx, cfg, dir)
+	histories, usage, err := record(ctx, cfg, dir)
 	if err == nil && cfg.Captures > 0 && slices.Contains(cfg.Faults, SetBack) {
-		err = setBack(ctx, cfg, dir, h)
+		err = setBack(ctx, cfg, dir, histories[0])
 	}
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return Verdict{}, fmt.Errorf("%w; the nodes' logs are in %s", err, dir)
 	}
-	v := Judge(h)
+	v := Judge(histories...)
 	v.Usage, v.Repeat = usage, cfg.Command()
 	if v.Err() == nil && !cfg.Keep {
 		return v, os.RemoveAll(dir)
 	}
 	v.Kept = dir
-	return v, h.Save(filepath.Join(dir, HistoryFile))
+	for i, name := range []string{HistoryFile, RestoredHistoryFile}[:len(histories)] {
+		err = errors.Join(err, histories[i].Save(filepath.Join(dir, name)))
+	}
+	return v, err
 }
 
 func emptyDir(dir string) (string, error) {
@@ -172,20 +180,26 @@ func beginStorm(ctx context.Context, cfg Config) (stormy context.Context, calm c
 	}
 }
 
-func record(ctx context.Context, cfg Config, dir string) (*history.History, []Usage, error) {
+// record returns the history of the cluster, and then that of the restored one, if there is one.
+func record(ctx context.Context, cfg Config, dir string) ([]*history.History, []Usage, error) {
 	rig, err := startRig(ctx, cfg, dir)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer rig.Close()
 	w, err := clients.Open(ctx, clients.Config{
-		Control: advertised(rig.Controls), Capture: advertised(rig.Captures), Process: "verify",
+		Control: cluster.Advertised(rig.Controls), Capture: cluster.Advertised(rig.Captures), Process: "verify",
 		Seed: cfg.Seed, Rate: cfg.Rate, Bulk: cfg.Bulk, Retention: cfg.retention(), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
 		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, clients.Collection), Hostile: cfg.Hostile,
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, rig.Crashed())
 	}
+	var backups *operator
+	if cfg.Restore {
+		backups = startOperator(ctx, cfg, w, rig.Cluster)
+	}
+	var restored []*history.History
 	stormy, calm, noteFault := beginStorm(ctx, cfg)
 	defer calm()
 	loaded, endLoad := context.WithCancel(ctx)
@@ -216,7 +230,10 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	if err == nil {
 		fmt.Fprintf(cfg.Progress, "%s %7.1fs  healed\n", time.Now().Format("15:04:05.000"), w.Now().Seconds())
 		recovered := w.Recover()
-		if recovered && cfg.Trial && cfg.Captures > 0 {
+		if recovered && cfg.Restore {
+			restored, err = backups.restore(ctx, plan)
+		}
+		if recovered && err == nil && cfg.Trial && cfg.Captures > 0 {
 			err = trial(ctx, cfg, dir, w, rig, plan)
 			recovered = err == nil && w.Recover()
 		}
@@ -228,8 +245,11 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 			w.Expect("resources are level", u.err())
 		}
 	}
+	if cfg.Restore {
+		backups.stop()
+	}
 	w.Close()
-	return w.History(), usage, err
+	return append([]*history.History{w.History()}, restored...), usage, err
 }
 
 // trial comes after the recovery, because that must do without the help of any
@@ -336,13 +356,6 @@ func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 		return nil, errors.Join(fmt.Errorf("start the cluster: %w", err), rig.Close())
 	}
 	return rig, nil
-}
-
-func advertised(nodes []*cluster.Node) (addrs []string) {
-	for _, n := range nodes {
-		addrs = append(addrs, n.Addr())
-	}
-	return addrs
 }
 
 // Record plays the clients for a while against a cluster whose faults, if any,
