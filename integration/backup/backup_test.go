@@ -210,12 +210,9 @@ func TestAClusterThatHoldsAnythingElseIsNotOpened(t *testing.T) {
 	s, r, dir := start(t, cluster.Config{}), start(t, cluster.Config{}), t.TempDir()
 	s.begin("kv", "put", "a", "1").succeeds()
 	taken := s.begin("backup", "--to", dir, "--json").succeeds()
-	file := glob(t, dir, "full/*/data/*/*")[0]
-	sound, err := os.ReadFile(file)
-	must(t, err, os.WriteFile(file, make([]byte, len(sound)), 0o600))
-	r.begin("restore", "--from", dir).fails(1, "is damaged")
+	r.failToRestore(dir)
 	state, err := r.admin.Status(t.Context())
-	must(t, err, os.WriteFile(file, sound, 0o600))
+	must(t, err)
 	for i, want := range []string{"after the backup the stores hold 1 changes", "do not hold the backup's rows"} {
 		stray := change.Block{}.Append(change.Change{TS: taken.TS + 1 - client.Timestamp(i), Key: []byte("b")})
 		await(t, "the leader to take a stray version", func() bool {
@@ -258,6 +255,9 @@ func TestAClusterInUseIsLeftAlone(t *testing.T) {
 		empty := t.TempDir()
 		_, exportErr := pb.NewBulkClient(conn).Export(t.Context(), &pb.ExportRequest{Target: target, Location: &pb.Location{Url: empty}, Ts: 1, BytesPerSecond: 1})
 		_, loadErr := pb.NewBulkClient(conn).Load(t.Context(), &pb.LoadRequest{Target: target, Changes: change.Block{}.Append(change.Change{TS: 1, Key: []byte("b")})})
+		if _, err := pb.NewBulkClient(conn).LoadRows(t.Context(), &pb.LoadRowsRequest{Target: target, Location: &pb.Location{Url: empty}}); status.Code(err) != want {
+			t.Errorf("a %s gets %v for a file of rows in a serving cluster", role, err)
+		}
 		if must(t, conn.Close()); status.Code(exportErr) != want || status.Code(loadErr) != want || len(glob(t, empty, "*")) > 0 {
 			t.Errorf("a %s gets %v for an export outside a backup, and %v for a load into a serving cluster", role, exportErr, loadErr)
 		}

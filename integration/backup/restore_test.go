@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"maps"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -16,16 +18,22 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// backupAt writes a location by hand, since no cluster can go back in time. Its one row is a=1.
 func backupAt(t *testing.T, ts timestamp.TS) (dir string) {
+	return backupOf(t, ts, map[string]string{"a": "1"})
+}
+
+// backupOf writes a location by hand, since no cluster can go back in time. It has one file.
+func backupOf(t *testing.T, ts timestamp.TS, values map[string]string) (dir string) {
 	dir, ctx := t.TempDir(), t.Context()
 	origin := &pb.ArchiveOrigin{Cluster: 7, Ts: uint64(ts), Timelines: timeline.Chain{}.Begin(1, ts-1)}
 	location, err := archive.Open(dir, "")
 	must(t, err)
 	must(t, location.Claim(ctx, origin.Cluster), location.Begin(ctx, origin))
-	var row archive.Builder
-	row.Add(change.Block{}.Append(change.Change{TS: ts, Key: []byte("a"), Value: []byte("1")}).First())
-	rows, err := location.WriteRows(ctx, ts, span.Span{}, &row)
+	var file archive.Builder
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		file.Add(change.Block{}.Append(change.Change{TS: ts, Key: []byte(key), Value: []byte(values[key])}).First())
+	}
+	rows, err := location.WriteRows(ctx, ts, span.Span{}, &file)
 	must(t, err)
 	_, err = location.Complete(ctx, origin, []*pb.ArchiveRows{rows})
 	must(t, err)
