@@ -8,6 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -15,52 +18,71 @@ import (
 // countLanes is how many spans each store is given at once as a leader.
 const countLanes = 4
 
-// countReplicas returns, for each of the backup's spans, the sum of what the leaders hold above from and at or
-// below until, and whether some follower holds anything else. Followers that are away or far behind are not asked.
-func (r *restore) countReplicas(ctx context.Context, what string, from, until timestamp.TS) (sums []pb.ArchiveSum, differ []bool, _ error) {
-	r.meter.Begin(what, r.plan.Manifest.Sum.GetRawBytes())
+// A period selects the versions above from and at or below until. Those at or below rowsUntil are rows, and the others are changes.
+type period struct{ from, rowsUntil, until timestamp.TS }
+
+// A tally is what a range's leader holds of some keys.
+type tally struct {
+	rows, changes *pb.ArchiveSum
+	// rowsDiffer says that some follower holds other rows.
+	rowsDiffer bool
+}
+
+// countPieces calls add, one call at a time, for some parts that tile the pieces. All replicas count, but for those that are away or far behind.
+// Changes have gone through Raft, so it fails if they differ among replicas.
+func (c *Cluster) countPieces(ctx context.Context, pieces []piece, of period, add func(piece, tally)) error {
 	var mu sync.Mutex
-	sums, differ = make([]pb.ArchiveSum, len(r.plan.Spans)), make([]bool, len(r.plan.Spans))
-	return sums, differ, r.spread(ctx, job{countLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
+	return c.spread(ctx, job{countLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
 		request := func(target *pb.StreamTarget, leader *pb.LeaderPoint) *pb.CountRequest {
-			return &pb.CountRequest{Target: target, Start: p.span.Start, End: p.span.End, From: uint64(from), Until: uint64(until), Leader: leader}
+			return &pb.CountRequest{
+				Target: target, Start: p.span.Start, End: p.span.End, From: uint64(of.from), RowsUntil: uint64(of.rowsUntil), Until: uint64(of.until), Leader: leader,
+			}
 		}
 		resp, err := store.Count(ctx, request(target, nil))
 		if err != nil {
 			return nil, err
 		}
-		var differs atomic.Bool
-		if err := r.callFollowers(ctx, resp.Leader, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget) error {
-			other, err := store.Count(ctx, request(target, resp.Leader))
-			if !other.GetSum().Matches(resp.Sum) {
-				differs.Store(true)
+		var rowsDiffer atomic.Bool
+		if err := c.callFollowers(ctx, resp.Leader, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget) error {
+			switch other, err := store.Count(ctx, request(target, resp.Leader)); {
+			case err != nil:
+				return err
+			case !other.Changes.Matches(resp.Changes):
+				return status.Errorf(codes.Aborted, "it holds other changes of %s than its leader: %s", p.span, mismatchAdvice)
+			case !other.Rows.Matches(resp.Rows):
+				rowsDiffer.Store(true)
 			}
-			return err
+			return nil
 		}); err != nil {
 			return nil, err
 		}
-		if rows := r.plan.Spans[p.item]; bytes.Equal(p.span.End, rows.End) {
-			r.meter.Add(rows.Sum.GetRawBytes())
-		}
 		mu.Lock()
 		defer mu.Unlock()
-		sums[p.item].Add(resp.Sum)
-		differ[p.item] = differ[p.item] || differs.Load()
+		add(p, tally{resp.Rows, resp.Changes, rowsDiffer.Load()})
 		return p.span.End, nil
-	}}, r.pieces())
+	}}, pieces)
 }
 
-// count is countReplicas for what has gone through Raft, and so must be the same on all replicas.
-func (r *restore) count(ctx context.Context, what string, from, until timestamp.TS) ([]pb.ArchiveSum, error) {
-	sums, differ, err := r.countReplicas(ctx, what, from, until)
-	if i := slices.Index(differ, true); err == nil && i >= 0 {
-		err = fmt.Errorf("the replicas of %s hold different changes: %s", r.plan.Spans[i].Span(), mismatchAdvice)
+// count returns the spans in which some replica does not hold exactly the backup's rows, and the sum of the later changes up to until.
+func (r *restore) count(ctx context.Context, what string, until timestamp.TS) (wrong []piece, changes *pb.ArchiveSum, err error) {
+	r.meter.Begin(what, r.plan.Manifest.Sum.GetRawBytes())
+	rows, differ, changes := make([]pb.ArchiveSum, len(r.plan.Spans)), make([]bool, len(r.plan.Spans)), &pb.ArchiveSum{}
+	err = r.countPieces(ctx, r.pieces(), period{rowsUntil: r.base(), until: until}, func(p piece, t tally) {
+		if file := r.plan.Spans[p.item]; bytes.Equal(p.span.End, file.End) {
+			r.meter.Add(file.Sum.GetRawBytes())
+		}
+		rows[p.item].Add(t.rows)
+		changes.Add(t.changes)
+		differ[p.item] = differ[p.item] || t.rowsDiffer
+	})
+	return slices.DeleteFunc(r.pieces(), func(p piece) bool { return !differ[p.item] && rows[p.item].Matches(r.plan.Spans[p.item].Sum) }), changes, err
+}
+
+// checkRows is count, and fails unless the rows are right.
+func (r *restore) checkRows(ctx context.Context, until timestamp.TS) (changes *pb.ArchiveSum, _ error) {
+	wrong, changes, err := r.count(ctx, "counting the rows again", until)
+	if err == nil && len(wrong) > 0 {
+		err = fmt.Errorf("the stores do not hold the backup's rows in %d spans, of which the first is %s: %s", len(wrong), wrong[0].span, mismatchAdvice)
 	}
-	return sums, err
-}
-
-// countRows returns the spans in which some replica does not hold exactly the backup's rows.
-func (r *restore) countRows(ctx context.Context, what string) ([]piece, error) {
-	sums, differ, err := r.countReplicas(ctx, what, 0, r.base())
-	return slices.DeleteFunc(r.pieces(), func(p piece) bool { return !differ[p.item] && sums[p.item].Matches(r.plan.Spans[p.item].Sum) }), err
+	return changes, err
 }

@@ -52,7 +52,7 @@ func (c *Cluster) Restore(ctx context.Context, from *archive.Archive, o RestoreO
 	var lacking []piece
 	var err error
 	if resumed {
-		lacking, err = r.countRows(ctx, "looking for the rows that are loaded already")
+		lacking, _, err = r.count(ctx, "looking for the rows that are loaded already", r.base())
 	} else {
 		lacking = r.pieces()
 	}
@@ -182,19 +182,9 @@ func (r *restore) proveAndFinish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	wrong, err := r.countRows(ctx, "counting the rows again")
+	held, err := r.checkRows(ctx, timestamp.TS(now.Origin.Ts))
 	if err != nil {
 		return err
-	} else if len(wrong) > 0 {
-		return fmt.Errorf("the stores do not hold the backup's rows in %d spans, of which the first is %s: %s", len(wrong), wrong[0].span, mismatchAdvice)
-	}
-	sums, err := r.count(ctx, "counting the changes again", r.base(), timestamp.TS(now.Origin.Ts))
-	if err != nil {
-		return err
-	}
-	held := &pb.ArchiveSum{}
-	for i := range sums {
-		held.Add(&sums[i])
 	}
 	if !held.Matches(r.changes) {
 		return cmp.Or(r.noteReplayed(ctx, 0), fmt.Errorf("after the backup the stores hold %s, and the log has %s: %s",

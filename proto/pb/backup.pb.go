@@ -515,7 +515,9 @@ type CountRequest struct {
 	From  uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
 	Until uint64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`
 	// Absent in the call to the leader.
-	Leader        *LeaderPoint `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader *LeaderPoint `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Versions at or below this are counted as rows, and later ones as changes.
+	RowsUntil     uint64 `protobuf:"varint,7,opt,name=rows_until,json=rowsUntil,proto3" json:"rows_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,10 +594,18 @@ func (x *CountRequest) GetLeader() *LeaderPoint {
 	return nil
 }
 
+func (x *CountRequest) GetRowsUntil() uint64 {
+	if x != nil {
+		return x.RowsUntil
+	}
+	return 0
+}
+
 type CountResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sum           *ArchiveSum            `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
-	Leader        *LeaderPoint           `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Rows          *ArchiveSum            `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Changes       *ArchiveSum            `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	Leader        *LeaderPoint           `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,9 +640,16 @@ func (*CountResponse) Descriptor() ([]byte, []int) {
 	return file_backup_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *CountResponse) GetSum() *ArchiveSum {
+func (x *CountResponse) GetRows() *ArchiveSum {
 	if x != nil {
-		return x.Sum
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *CountResponse) GetChanges() *ArchiveSum {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -1030,17 +1047,20 @@ const file_backup_proto_rawDesc = "" +
 	"\x10LoadRowsResponse\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1b\n" +
 	"\tfirst_row\x18\x02 \x01(\fR\bfirstRow\x121\n" +
-	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\xc7\x01\n" +
+	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\xe6\x01\n" +
 	"\fCountRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\x121\n" +
-	"\x06leader\x18\x06 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"n\n" +
-	"\rCountResponse\x12*\n" +
-	"\x03sum\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x121\n" +
-	"\x06leader\x18\x02 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\x0f\n" +
+	"\x06leader\x18\x06 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\x12\x1d\n" +
+	"\n" +
+	"rows_until\x18\a \x01(\x04R\trowsUntil\"\xa4\x01\n" +
+	"\rCountResponse\x12,\n" +
+	"\x04rows\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x04rows\x122\n" +
+	"\achanges\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\achanges\x121\n" +
+	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\x0f\n" +
 	"\rSurveyRequest\"\xaa\x02\n" +
 	"\x0eSurveyResponse\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12@\n" +
@@ -1124,36 +1144,37 @@ var file_backup_proto_depIdxs = []int32{
 	4,  // 7: rangefeed.v1.LoadRowsResponse.leader:type_name -> rangefeed.v1.LeaderPoint
 	16, // 8: rangefeed.v1.CountRequest.target:type_name -> rangefeed.v1.StreamTarget
 	4,  // 9: rangefeed.v1.CountRequest.leader:type_name -> rangefeed.v1.LeaderPoint
-	18, // 10: rangefeed.v1.CountResponse.sum:type_name -> rangefeed.v1.ArchiveSum
-	4,  // 11: rangefeed.v1.CountResponse.leader:type_name -> rangefeed.v1.LeaderPoint
-	19, // 12: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	15, // 13: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
-	13, // 14: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
-	20, // 15: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
-	19, // 16: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
-	1,  // 17: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
-	2,  // 18: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
-	5,  // 19: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
-	7,  // 20: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
-	9,  // 21: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
-	11, // 22: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
-	13, // 23: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
-	13, // 24: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
-	14, // 25: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
-	17, // 26: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 27: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
-	6,  // 28: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
-	8,  // 29: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
-	10, // 30: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
-	12, // 31: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
-	13, // 32: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
-	13, // 33: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
-	13, // 34: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 10: rangefeed.v1.CountResponse.rows:type_name -> rangefeed.v1.ArchiveSum
+	18, // 11: rangefeed.v1.CountResponse.changes:type_name -> rangefeed.v1.ArchiveSum
+	4,  // 12: rangefeed.v1.CountResponse.leader:type_name -> rangefeed.v1.LeaderPoint
+	19, // 13: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	15, // 14: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
+	13, // 15: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
+	20, // 16: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
+	19, // 17: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
+	1,  // 18: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
+	2,  // 19: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
+	5,  // 20: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
+	7,  // 21: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
+	9,  // 22: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
+	11, // 23: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
+	13, // 24: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
+	13, // 25: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
+	14, // 26: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
+	17, // 27: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 28: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
+	6,  // 29: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
+	8,  // 30: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
+	10, // 31: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
+	12, // 32: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
+	13, // 33: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
+	13, // 34: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
+	13, // 35: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -151,6 +151,7 @@ func (o *operator) restore(ctx context.Context, plan fault.Plan) ([]*history.His
 	stormy, calm := context.WithTimeout(limited, restoreFaults)
 	injected, began := make(chan error), time.Now()
 	go func() { injected <- rig.Inject(stormy, plan) }()
+	sleep.For(stormy, restoreFaults/4) // The first fault takes a while to come, and the restore is short.
 	_, failure := o.killAndRepeat(limited, rig.Cluster, "restore", "--from", o.location(), "--at", fmt.Sprint(at))
 	calm()
 	if err := <-injected; err != nil || !o.w.Expect("the backup and its log are restored amid faults", failure) {

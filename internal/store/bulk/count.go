@@ -36,13 +36,17 @@ func (s *Server) Count(ctx context.Context, req *pb.CountRequest) (*pb.CountResp
 		return nil, err
 	}
 	defer view.Close()
-	var sum change.Sum
+	var rows, changes change.Sum
 	var scratch change.Block
 	err = mvcc.Versions(view, sp, timestamp.TS(req.From), timestamp.TS(req.Until), func(v mvcc.Version) bool {
 		scratch = scratch[:0].Append(change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == mvcc.Delete})
-		sum.Add(scratch.First())
+		if v.TS <= timestamp.TS(req.RowsUntil) {
+			rows.Add(scratch.First())
+		} else {
+			changes.Add(scratch.First())
+		}
 		return ctx.Err() == nil
 	})
-	resp.Sum = &pb.ArchiveSum{Count: sum.Count, Digest: sum.Digest}
+	resp.Rows, resp.Changes = &pb.ArchiveSum{Count: rows.Count, Digest: rows.Digest}, &pb.ArchiveSum{Count: changes.Count, Digest: changes.Digest}
 	return resp, cmp.Or(err, ctx.Err())
 }
