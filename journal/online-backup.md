@@ -50,7 +50,7 @@ A wrong reading: we first timed the whole command, and smaller backups looked sl
 Loads may be repeated and reordered as long as nothing is collected, so the horizon is held, and a load below it is refused. The log and a standby need this path in any case.
 
 The alternative for rows is that each of three stores builds tables from the files and starts the range from them. A prototype of that step alone took 11 ms for each MB, where loading takes 19 to 24 for each MB of replicas.
-It would also spare the compactions, which will matter more at size. It is the next step. Entries of 64 KiB with two in flight gave 33 to 40 MB/s, and 256 KiB with four gave 35 to 39, in three alternating runs, so we kept the latter.
+It would also spare the compactions, which will matter more at size. [Rows have since been restored in much that way](restore-by-ingestion.md). Entries of 64 KiB with two in flight gave 33 to 40 MB/s, and 256 KiB with four gave 35 to 39, in three alternating runs, so we kept the latter.
 A fifth of the CPU goes to growing buffers, half of that for the engine's groups.
 
 **The command replays the log.** A file in commit order has a few changes for each of very many ranges, so if the stores read the log, each of 400 would read all of it.
@@ -66,6 +66,6 @@ The new cluster may be older than the backup. Its capture nodes have then logged
 
 ## Not done
 
-There is no import and no standby, and `verify` has no restore. Billing does not yet wait for the log before it closes a period.
+Billing does not yet wait for the log before it closes a period.
 A billing period that began before the restored backup cannot be audited, so it stays open unless the operator picks an older backup. Always starting one backup earlier would cure that,
 but adds a day of log to every restore. The better cure is for the log to record the lowest hold now and then, so that a restore can pick the backup which its consumers need.

@@ -150,7 +150,7 @@ func (w *Workload) readEverything(ctx context.Context) error { return w.scanEver
 // as of then instead. It scans by hand, because client-go passes over empty values.
 func (w *Workload) scanEverything(ctx context.Context, at, asOf history.TS) (err error) {
 	span := w.keys.all()
-	read := history.Read{Interval: w.Since(w.Now()), Scan: &span, Final: true}
+	read := history.Read{Interval: w.Since(w.Now()), Scan: &span, Final: asOf == 0}
 	if at == 0 {
 		if at, err = w.timestamp(ctx); err != nil {
 			return err

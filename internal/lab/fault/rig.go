@@ -115,6 +115,14 @@ func (r *Rig) canTellDiallers() error {
 	return nil
 }
 
+// ShiftClocks sets every node's wall clock forward by the same time, for good.
+func (r *Rig) ShiftClocks(by time.Duration) (err error) {
+	for _, v := range r.victims {
+		err = errors.Join(err, v.setSeam(func(s *faultseam.Settings) { s.ClockOffset += by }))
+	}
+	return err
+}
+
 func (v *victim) setSeam(change func(*faultseam.Settings)) error {
 	v.seamMu.Lock()
 	defer v.seamMu.Unlock()

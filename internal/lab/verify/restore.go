@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,10 +25,10 @@ const (
 	// RestoredHistoryFile is the name, in a run's directory, of what was read from the restored cluster.
 	RestoredHistoryFile = "restored.jsonl.gz"
 	logName             = "verify-log"
-	// backupRate is so low that faults strike amid the backup, and that it has many files.
-	backupRate = "128KiB"
-	// The first run of the backup, and that of the restore, is killed within killWithin.
-	killWithin = 3 * time.Second
+	// The backup runs at slowRate until it is killed, so that faults strike amid it, and it has many files.
+	slowRate = "32KiB"
+	// The first run of the restore is killed within restoreLife.
+	restoreLife = 3 * time.Second
 	// restoreFaults is the longest that faults hold up the restore.
 	restoreFaults = 10 * time.Second
 )
@@ -93,7 +94,7 @@ func (o *operator) backUp(ctx context.Context, feed *client.Client) error {
 		}
 	}
 	began := time.Now()
-	out, err := o.killAndRepeat(ctx, o.original, "backup", "--json", "--to", o.location(), "--rate", backupRate)
+	out, err := o.killAndRepeat(ctx, o.original, o.cfg.Duration/3, []string{"backup", "--json", "--to", o.location()}, "--rate", slowRate)
 	if err != nil {
 		return err
 	}
@@ -106,13 +107,16 @@ func (o *operator) backUp(ctx context.Context, feed *client.Client) error {
 	return err
 }
 
-// killAndRepeat kills a command at a random moment, unless it has finished by then, and runs it again. A command
-// that cannot reach control as it starts fails before it has logged anything, and is then repeated too.
-func (o *operator) killAndRepeat(ctx context.Context, c *cluster.Cluster, args ...string) (cluster.Output, error) {
-	doomed, cancel := context.WithTimeout(ctx, time.Duration(o.dice.Int64N(int64(killWithin))))
+// killAndRepeat kills a command at a random moment, unless it has finished by then, and runs it again. It also repeats a command that
+// asks for that, and one that fails before it has logged anything, as it does if it cannot reach control then.
+func (o *operator) killAndRepeat(ctx context.Context, c *cluster.Cluster, within time.Duration, args []string, flagsAtFirst ...string) (cluster.Output, error) {
+	doomed, cancel := context.WithTimeout(ctx, time.Duration(o.dice.Int64N(int64(within))))
 	defer cancel()
-	out, err := c.Run(doomed, args...)
-	for killed := doomed.Err() != nil; err != nil && (killed || len(out.Logged) == 0) && sleep.For(ctx, 100*time.Millisecond); killed = false {
+	out, err := c.Run(doomed, slices.Concat(args, flagsAtFirst)...)
+	for killed := doomed.Err() != nil; err != nil; killed = false {
+		if passing := killed || len(out.Logged) == 0 || strings.HasSuffix(err.Error(), "run the backup again"); !passing || !sleep.For(ctx, time.Second) {
+			break
+		}
 		out, err = c.Run(ctx, args...)
 	}
 	return out, err
@@ -139,7 +143,8 @@ func (o *operator) restore(ctx context.Context, plan fault.Plan) ([]*history.His
 		return nil, err
 	}
 	defer rig.Close()
-	if err := rig.Start(); err != nil {
+	// A skewed clock may have left the original's timestamps hours ahead.
+	if err := cmp.Or(rig.ShiftClocks(max(time.Until(client.Timestamp(at).Time()), 0)), rig.Start()); err != nil {
 		return nil, err
 	}
 	if err := rig.WaitReady(limited); err != nil {
@@ -152,7 +157,7 @@ func (o *operator) restore(ctx context.Context, plan fault.Plan) ([]*history.His
 	injected, began := make(chan error), time.Now()
 	go func() { injected <- rig.Inject(stormy, plan) }()
 	sleep.For(stormy, restoreFaults/4) // The first fault takes a while to come, and the restore is short.
-	_, failure := o.killAndRepeat(limited, rig.Cluster, "restore", "--from", o.location(), "--at", fmt.Sprint(at))
+	_, failure := o.killAndRepeat(limited, rig.Cluster, restoreLife, []string{"restore", "--from", o.location(), "--at", fmt.Sprint(at)})
 	calm()
 	if err := <-injected; err != nil || !o.w.Expect("the backup and its log are restored amid faults", failure) {
 		return nil, err

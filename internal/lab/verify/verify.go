@@ -40,7 +40,7 @@ const (
 
 // hastyControl makes placement act within a run: it replaces a store that is
 // about to return, and splits and merges of its own accord.
-var hastyControl = []string{"--repair-after", "3s", "--merge-after", "5s", "--max-range-size", "8MiB"}
+var hastyControl = []string{"--repair-after", "3s", "--merge-after", "5s"}
 
 // Capture's budgets are small enough for a run to reach them. The last node's
 // make it spill, and serve from the stores. Only half of a node's disk is for
@@ -334,7 +334,7 @@ func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 			n.Binary, n.Env = cfg.PreviousBinary, []string{"RANGEFEED_LOG_LEVEL=debug"}
 			switch {
 			case n.Role == cluster.Control:
-				n.Args = append([]string{"--gc-ttl", cfg.retention().String()}, hastyControl...)
+				n.Args = append([]string{"--gc-ttl", cfg.retention().String(), "--max-range-size", "8MiB"}, hastyControl...)
 			case n.Role == cluster.Capture && n.Index == cfg.Captures-1:
 				n.Args = smallCapture
 			case n.Role == cluster.Capture:
