@@ -170,5 +170,5 @@ func (o *operator) restore(ctx context.Context, plan fault.Plan) ([]*history.His
 	return []*history.History{h}, err
 }
 
-// restoredControl also splits the ranges while they are filled.
-var restoredControl = slices.Concat(hastyControl, []string{"--max-range-size", "1MiB"})
+// restoredControl also splits the ranges while they are filled. No skewed clock may take its horizon past the backup.
+var restoredControl = slices.Concat(hastyControl, []string{"--max-range-size", "1MiB", "--gc-ttl", "24h"})

@@ -1,6 +1,6 @@
 //go:build integration
 
-package verify
+package backup
 
 import (
 	"path/filepath"
@@ -8,19 +8,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/lab/verify"
 )
 
 func TestABackupTakenAmidFaultsIsRestoredToWhatTheWritersWereTold(t *testing.T) {
 	t.Parallel()
-	cfg := small(t, 5)
-	cfg.Restore, cfg.Duration, cfg.Faults, cfg.Hostile, cfg.Trial = true, 6*time.Second, []string{"kill", "pause", reshape}, nil, false
+	cfg := verify.Defaults()
+	cfg.Binary, cfg.Progress, cfg.Rate, cfg.Patience = clustertest.Binary(t), t.Output(), 20, stepTimeout
+	cfg.Restore, cfg.Duration, cfg.Faults, cfg.Hostile, cfg.Trial = true, 6*time.Second, []string{"kill", "pause", "reshape"}, nil, false
 	cfg.Controls, cfg.Stores, cfg.Captures, cfg.Dir, cfg.Keep = 1, 3, 1, t.TempDir(), true
-	v, err := Run(t.Context(), cfg)
-	if err != nil {
-		t.Fatal(err)
-	}
-	mustPass(t, v, "snapshot-isolation")
+	v, err := verify.Run(t.Context(), cfg)
+	must(t, err, v.Err())
 
 	for name, tamper := range map[string]func(*history.History){
 		"a row":    func(h *history.History) { h.Reads[2].Rows = h.Reads[2].Rows[1:] },
@@ -31,12 +31,10 @@ func TestABackupTakenAmidFaultsIsRestoredToWhatTheWritersWereTold(t *testing.T) 
 			}
 		},
 	} {
-		original, err := history.Load(filepath.Join(v.Kept, HistoryFile))
-		restored, restoredErr := history.Load(filepath.Join(v.Kept, RestoredHistoryFile))
-		if err != nil || restoredErr != nil {
-			t.Fatal(err, restoredErr)
-		}
-		if tamper(restored); Judge(original, restored).Err() == nil {
+		original, err := history.Load(filepath.Join(v.Kept, verify.HistoryFile))
+		restored, restoredErr := history.Load(filepath.Join(v.Kept, verify.RestoredHistoryFile))
+		must(t, err, restoredErr)
+		if tamper(restored); verify.Judge(original, restored).Err() == nil {
 			t.Errorf("a restored cluster passes although it is wrong by %s", name)
 		}
 	}
