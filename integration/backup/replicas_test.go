@@ -78,10 +78,15 @@ func TestAReplicaThatMissedAFileAndIsAwayForTheRestGetsItsRows(t *testing.T) {
 
 func TestAClusterWhoseFollowersDifferFromTheLeaderIsNotOpened(t *testing.T) {
 	t.Parallel()
-	r := start(t, cluster.Config{})
-	ts := r.now()
-	dir := backupAt(t, ts)
-	r.failToRestore(dir)
-	r.ingestButOnLast(backupOf(t, ts, map[string]string{"a": "1", "stray": "2"}))
-	r.begin("restore", "--from", dir).fails(1, "do not hold the backup's rows")
+	for counted := false; !counted; { // On a stalled machine, the followers may pass for absent.
+		r := start(t, cluster.Config{})
+		ts := r.now()
+		dir := backupAt(t, ts)
+		r.failToRestore(dir)
+		r.ingestButOnLast(backupOf(t, ts, map[string]string{"a": "1", "stray": "2"}))
+		c := r.begin("restore", "--from", dir)
+		if counted = c.Wait() != nil || !strings.Contains(c.stderr(), "are not counted"); counted {
+			c.fails(1, "do not hold the backup's rows")
+		}
+	}
 }

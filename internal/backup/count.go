@@ -15,8 +15,12 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// countLanes is how many spans each store is given at once as a leader.
-const countLanes = 4
+const (
+	// countLanes is how many spans each store is given at once as a leader.
+	countLanes = 4
+	// followers is how many a whole range has.
+	followers = 2
+)
 
 // A period selects the versions above from and at or below until. Those at or below rowsUntil are rows, and the others are changes.
 type period struct{ from, rowsUntil, until timestamp.TS }
@@ -32,6 +36,7 @@ type tally struct {
 // Changes have gone through Raft, so it fails if they differ among replicas.
 func (c *Cluster) countPieces(ctx context.Context, pieces []piece, of period, add func(piece, tally)) error {
 	var mu sync.Mutex
+	warn := sync.OnceFunc(func() { c.log.Warn("some replicas are away or behind, and are not counted") })
 	return c.spread(ctx, job{countLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
 		request := func(target *pb.StreamTarget, leader *pb.LeaderPoint) *pb.CountRequest {
 			return &pb.CountRequest{
@@ -41,6 +46,9 @@ func (c *Cluster) countPieces(ctx context.Context, pieces []piece, of period, ad
 		resp, err := store.Count(ctx, request(target, nil))
 		if err != nil {
 			return nil, err
+		}
+		if len(resp.Leader.GetFollowers()) < followers {
+			warn()
 		}
 		var rowsDiffer atomic.Bool
 		if err := c.callFollowers(ctx, resp.Leader, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget) error {

@@ -24,6 +24,7 @@ func (r *restore) loadRows(ctx context.Context, lacking []piece) error {
 	}
 	r.meter.Begin("loading rows", total)
 	held := firstRows{edges: map[int][]string{}}
+	warn := sync.OnceFunc(func() { r.log.Warn("some replicas are away, behind or full, so their ranges are loaded more slowly") })
 	load := func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
 		rows := r.plan.Spans[p.item]
 		request := func(target *pb.StreamTarget, leader *pb.LeaderPoint) *pb.LoadRowsRequest {
@@ -32,6 +33,8 @@ func (r *restore) loadRows(ctx context.Context, lacking []piece) error {
 		resp, err := store.LoadRows(ctx, request(target, nil))
 		if err != nil {
 			return nil, err
+		} else if resp.Leader == nil {
+			warn()
 		}
 		err = r.callFollowers(ctx, resp.Leader, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget) error {
 			_, err := store.LoadRows(ctx, request(target, resp.Leader))
