@@ -42,7 +42,7 @@ func agedBackup(fact, window string, flags ...string) deed {
 		if err := os.RemoveAll(st.location()); err != nil {
 			return err
 		}
-		out, err := st.cluster.Run(ctx, append([]string{"backup", "--json", "--to", st.location()}, flags...)...)
+		out, err := st.cluster.RunVerb(ctx, append([]string{"backup", "--json", "--to", st.location()}, flags...)...)
 		if err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (st *stage) forEachStore(amount float64, took time.Duration) float64 {
 // limits. It deletes the original's stores first. Then a snapshot of each must have had the same rows.
 func (st *stage) restoreAged(ctx context.Context) (err error) {
 	at := timestamp.TS(st.until.Load())
-	if _, err := st.cluster.Run(ctx, "sink", "backup", "--name", "log", "--to", st.location(), "--until", at.String()); err != nil {
+	if _, err := st.cluster.RunVerb(ctx, "sink", "backup", "--name", "log", "--to", st.location(), "--until", at.String()); err != nil {
 		return err
 	}
 	want, err := sumRows(ctx, st.cluster, at)
@@ -113,7 +113,7 @@ func (st *stage) timeRestore(ctx context.Context, restored *cluster.Cluster) err
 	defer cancel()
 	trimming.Go(func() { st.limitMemory(ctx, restored) })
 	began := time.Now()
-	out, err := restored.Run(ctx, "restore", "--json", "--from", st.location())
+	out, err := restored.RunVerb(ctx, "restore", "--json", "--from", st.location())
 	if err != nil {
 		return err
 	}

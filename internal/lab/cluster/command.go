@@ -21,8 +21,8 @@ type Output struct {
 	Logged map[string]time.Time
 }
 
-// Run runs a verb against the cluster, as its operator would, and kills it when ctx ends. Its log is added to a file in the cluster's directory.
-func (c *Cluster) Run(ctx context.Context, args ...string) (Output, error) {
+// RunVerb runs a verb against the cluster, as its operator would, and kills it when ctx ends. Its log is added to a file in the cluster's directory.
+func (c *Cluster) RunVerb(ctx context.Context, args ...string) (Output, error) {
 	file, err := os.OpenFile(filepath.Join(c.Dir, args[0]+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return Output{}, err

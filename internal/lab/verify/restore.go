@@ -81,7 +81,7 @@ func (o *operator) stop() {
 }
 
 func (o *operator) keepLog(ctx context.Context, flags ...string) error {
-	_, err := o.original.Run(ctx, append([]string{"sink", "backup", "--name", logName, "--to", o.location(), "--interval", "500ms"}, flags...)...)
+	_, err := o.original.RunVerb(ctx, append([]string{"sink", "backup", "--name", logName, "--to", o.location(), "--interval", "500ms"}, flags...)...)
 	return err
 }
 
@@ -112,12 +112,12 @@ func (o *operator) backUp(ctx context.Context, feed *client.Client) error {
 func (o *operator) killAndRepeat(ctx context.Context, c *cluster.Cluster, within time.Duration, args []string, flagsAtFirst ...string) (cluster.Output, error) {
 	doomed, cancel := context.WithTimeout(ctx, time.Duration(o.dice.Int64N(int64(within))))
 	defer cancel()
-	out, err := c.Run(doomed, slices.Concat(args, flagsAtFirst)...)
+	out, err := c.RunVerb(doomed, slices.Concat(args, flagsAtFirst)...)
 	for killed := doomed.Err() != nil; err != nil; killed = false {
 		if passing := killed || len(out.Logged) == 0 || strings.HasSuffix(err.Error(), "run the backup again"); !passing || !sleep.For(ctx, time.Second) {
 			break
 		}
-		out, err = c.Run(ctx, args...)
+		out, err = c.RunVerb(ctx, args...)
 	}
 	return out, err
 }
