@@ -10,7 +10,7 @@ The only tools were `--accept-old-stores` and `--abandon-timeline`. They needed 
 |---|---|---|
 | Revive the range, or make a new one? | Force new members on the survivor, as TiKV does. Or give its versions to a range with a new id | A new range. The rules for old disks assume that a range's members change only through its log, and a survivor may hold keys that have since split off and still work. A new id also makes every message of the lost stores meaningless |
 | One voter at first, or three? | One would serve at once, whatever the size. Three must first copy the range to a second store | Three. Moves, rejoining and placement all assume that the count of voters never changes, and new commits would rest on one disk. The price is the copy, at 128 MiB/s from each survivor, shared by two receivers |
-| Must the checkpoint wait for that copy? | At first it did. Recovering 3,984 small ranges then took 29 s on three shared cores, and about 3 GiB on one survivor would have missed the target of 60 s. A faster copy only moves that limit. A leader could also serve alone until its first snapshot, but a second process on a copy of its disk could then be elected behind its back | No. The leader is elected with an empty log, so it knows that nothing was committed. Its empty voters support it as usual, and it refuses writes until its first entry commits. It ends transactions from before the loss without a write, since no store gives those another lock |
+| Must the checkpoint wait for that copy? | At first it did. Recovering 3,984 small ranges then took 29 s on three shared cores, and about 3 GiB on one survivor would have missed the target of 60 s. A faster copy only moves that limit. A leader could also serve alone until its first snapshot, but a second process on a copy of its disk could then be elected behind its back | No. The leader is elected with an empty log, so it knows that nothing was committed. Its empty voters support it as usual, and it refuses writes until its first entry commits. It ends transactions from before the loss without a write, since no store gives those another lock. With about 2,100 small ranges, in two alternating pairs of runs, the checkpoint came after 8.5 and 7.9 s in place of 16.9 and 21.6 |
 | Apply the survivor's whole log? | That would save the last moments' commits | No. An entry that a later leader had replaced would become a commit that never was. A loss says that commits may be missing, and not that some may be invented |
 | Keep its locks? | That would finish more transactions | No. A survivor that lags has locks whose commits lie below checkpoints that consumers have |
 | Refuse earlier positions? | The old order did, so every consumer had to reload | No. A ledger cannot reload, and one lost range of 130,000 should not cost a reload of all. The consumer gets `data_lost`, and decides |
