@@ -228,3 +228,35 @@ func TestTheWindowOpensAgainWithinAFewRounds(t *testing.T) {
 		t.Errorf("%d entries are in flight", len(tickets))
 	}
 }
+
+func TestAFloodOfReadsKeepsNoBeginningWaiting(t *testing.T) {
+	r := newRig()
+	r.limits.MaxWait = 2 * tickInterval
+	for range 10 {
+		r.add(1000, Reading)
+		r.add(10, Beginning)
+		ran := r.turn(func(Class) { r.Spend(1) })
+		if r.tick(); ran != [Classes]int{Beginning: 10, Reading: 100} || r.Wait(Beginning) > 0 {
+			t.Fatalf("a turn ran %v, and a beginning has waited for %s", ran, r.Wait(Beginning))
+		}
+	}
+	if r.Waiting() > 3000 {
+		t.Errorf("%d reads have piled up", r.Waiting())
+	}
+}
+
+func TestAnExemptEntryLeavesTheWindowOnce(t *testing.T) {
+	for _, ticks := range []int{0, 1, windowTicks, 2 * windowTicks} {
+		r := newRig()
+		ticket := r.Exempt(r.Proposed(Feed, 0))
+		for range ticks {
+			r.tick()
+		}
+		r.Settled(ticket)
+		r.Exempt(r.Proposed(Feed, 0))
+		r.add(100, Beginning)
+		if ran := r.turn(func(class Class) { r.Proposed(class, 0) }); ran[Beginning] != r.limits.Window {
+			t.Errorf("after %d ticks, an empty window let in %v", ticks, ran)
+		}
+	}
+}

@@ -94,7 +94,7 @@ func (sch *scheduler) awaitLookup(req *Request, lookup *txn.Lookup) {
 func (sch *scheduler) startLookups() {
 	for class := range admission.Classes {
 		rd, limit := &sch.readers[class], sch.limits.Readers
-		if class != admission.Beginning {
+		if class != admission.Beginning && class != admission.Reading {
 			limit /= readerShare
 		}
 		for free := max(limit, 1) - rd.busy; free > 0 && len(rd.waiting) > 0; free-- {

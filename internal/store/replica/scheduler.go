@@ -73,6 +73,8 @@ func (sch *scheduler) classOf(req *Request) admission.Class {
 		return admission.Needless
 	case bulk:
 		return admission.BulkBeginning
+	case c.Kind == txn.Reads:
+		return admission.Reading
 	}
 	return admission.Beginning
 }
@@ -108,13 +110,17 @@ func (sch *scheduler) refuse(req *Request) {
 
 // delay implements [Host.Delay].
 func (sch *scheduler) delay() time.Duration {
-	return sch.slowness() + time.Duration(sch.crowding*float64(crowdDelay))
+	return sch.waitOf(admission.Beginning) + time.Duration(sch.crowding*float64(crowdDelay))
 }
 
-// slowness is the part of Delay that is spent waiting. Only that may shorten the leeway of slow clients.
+// slowness is how long prewrites or reads wait. Only that may shorten the leeway of slow clients.
 // They make a crowd while they cannot commit, so a crowd that shortened it would sustain itself.
 func (sch *scheduler) slowness() time.Duration {
-	return sch.queue.Wait(admission.Beginning) + sch.peers.EchoDelay() + sch.readers[admission.Beginning].wait(sch.clock.Now)
+	return max(sch.waitOf(admission.Beginning), sch.waitOf(admission.Reading))
+}
+
+func (sch *scheduler) waitOf(class admission.Class) time.Duration {
+	return sch.queue.Wait(class) + sch.peers.EchoDelay() + sch.readers[class].wait(sch.clock.Now)
 }
 
 // tick renews the budgets of admission, and ends the waits for latches that are overdue.
@@ -403,6 +409,11 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 	}
 	sch.queue.Spend(proposalWork(e))
 	req.ticket = sch.queue.Proposed(req.class, pacedBytes(req.class, e, r.table))
+	if e.Sequenced() && !e.Locks() {
+		// The checkpoint waits for one round of a sequenced commit, and for several of a two-phase
+		// one. So parts may have twice as many entries in flight, and only their locks count.
+		req.ticket = sch.queue.Exempt(req.ticket)
+	}
 	sch.resolver.Watch(&l.resolved)
 	l.addInFlight(e.MinCommit())
 	e.SetInFlight(true)
