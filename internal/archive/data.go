@@ -43,6 +43,7 @@ type Builder struct {
 	compressed  []byte
 	sum         change.Sum
 	rawBytes    int
+	heldBytes   int
 	first, last timestamp.TS
 }
 
@@ -59,11 +60,15 @@ func (b *Builder) Add(r change.Record) {
 // RawBytes returns the size of what has been added.
 func (b *Builder) RawBytes() int { return b.rawBytes }
 
+// HeldBytes returns about how large the file is so far.
+func (b *Builder) HeldBytes() int { return b.heldBytes }
+
 func (b *Builder) compress() {
 	compressor := compressors.Get().(*zstd.Encoder)
 	defer compressors.Put(compressor)
 	b.compressed, b.block = compressor.EncodeAll(b.block, b.compressed[:0]), b.block[:0]
 	b.data.Blocks = append(b.data.Blocks, bytes.Clone(b.compressed))
+	b.heldBytes += len(b.compressed)
 }
 
 // writeData writes no file for an empty builder.

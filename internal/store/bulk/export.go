@@ -19,6 +19,8 @@ const (
 	stepBytes = 512 << 10
 	// A file holds no more than the rate allows in fileSeconds, so that a slow backup shows progress too.
 	fileSeconds = 1
+	// maxHeldBytes ends a file of rows that hardly compress, since a store has each file in memory twice as it writes or reads it.
+	maxHeldBytes = 8 << 20
 )
 
 // Export implements pb.BulkServer.
@@ -50,7 +52,7 @@ func (s *Server) Export(ctx context.Context, req *pb.ExportRequest) (*pb.Archive
 		Target: req.Target, Kind: pb.HistoryRequest_KIND_ROWS, Until: req.Ts,
 		Parts: []*pb.HistoryPart{{Start: sp.Start, End: sp.End}}, MaxBytes: uint32(min(stepBytes, fileBytes)),
 	}
-	for len(read.Parts) > 0 && rows.RawBytes() < fileBytes {
+	for len(read.Parts) > 0 && rows.RawBytes() < fileBytes && rows.HeldBytes() < maxHeldBytes {
 		resp, err := s.readStep(ctx, read)
 		if err != nil && rows.RawBytes() == 0 {
 			return nil, err
