@@ -45,6 +45,9 @@ We had also expected the count of changes to skip the rows' blocks by their time
 
 **Roofline.** In the profile of a store that loads, Snappy takes 21% of the CPU, zstd 17%, the encoding of blocks 18% and the writes 12%. So a core could do about half as much again as it does.
 A store works on four files at once. A backup spends 62% of its CPU in zstd and 26% reading, so it too now gets four calls at once in place of two.
+That can gain only where cores are spare, which has not been measured. On three shared cores, backups were slower and their lag higher than on the earlier day: 34 to 47 MB/s against 38 to 57, and 101 to 146 ms against 32 to 47.
+The lag with no backup had also tripled, and we did not alternate the two builds.
+With four files of random values in memory, a store of 512 MiB took up to 690 MiB. So a file now also ends at 8 MiB after compression. Memory has not been measured since.
 
 ## `verify --restore`
 
