@@ -34,7 +34,7 @@ func (rep *replication) eachLedWith(p *peers.Peer, visit func(r *replica, id uin
 
 // stopSending leaves a suspected peer with at most one more message for each range.
 func (rep *replication) stopSending(p *peers.Peer) {
-	rep.eachLedWith(p, func(r *replica, id uint64) { r.raft().ReportUnreachable(id) })
+	rep.eachLedWith(p, func(r *replica, id uint64) { r.reportUnreachable(id) })
 }
 
 // resumeSending begins to catch up a peer that may have missed anything.
@@ -43,7 +43,7 @@ func (rep *replication) resumeSending(p *peers.Peer) {
 	rep.backlogs[p.Store] = b
 	rep.eachLedWith(p, func(r *replica, id uint64) {
 		r.leader.follower(id).inBacklog, b.ranges = true, append(b.ranges, r)
-		r.raft().ReportUnreachable(id)
+		r.reportUnreachable(id)
 		rep.peers.Send(&peers.Message{Range: r.rangeID, To: id, From: r.id, Term: r.term, RaftType: raftpb.MsgHeartbeat})
 	})
 	rep.sendBacklog(p)

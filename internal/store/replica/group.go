@@ -34,6 +34,11 @@ type group struct {
 
 	// idleUnder is the leader that Raft follows, if it has had nothing to do since the last drain, and otherwise zero.
 	idleUnder uint64
+
+	// steady says that the leader's last tick found two followers that keep up, and no change to the range under way.
+	// Whatever may end that must clear it. matches is up to date while it holds. See acks.go.
+	steady  bool
+	matches matches
 }
 
 // A scratch is what a host's groups use again for each step. Raft keeps no message, and copies proposed entries.
@@ -50,6 +55,7 @@ func (r *replica) raft() *raft.RawNode {
 		_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(g.idleUnder), To: &r.id, Term: new(r.term)})
 	}
 	g.idleUnder = 0
+	r.tellAcks()
 	if len(g.batch) > 0 {
 		g.proposeBatch()
 	}

@@ -144,7 +144,14 @@ func (in *inbox) receiveRaft(r *replica, m *peers.Message) {
 		if in.handover.stopping || r.gone || !in.rejoiner.mayElect(r, r.id, r.log.End()) {
 			return
 		}
-	case raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgAppResp:
+		if m.Reject || !in.peers.MayLead(m.From) {
+			r.group.steady = false
+		} else if r.keepAck(m.From, m.Term, m.Index) {
+			in.replicas.replicating.add(r)
+			return
+		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 	default:
 		return
 	}

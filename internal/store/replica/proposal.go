@@ -97,7 +97,7 @@ func (pr *proposer) followAdmin(r *replica, err error, then func(outcome)) bool 
 	if r.leader.adminInFlight = err == nil; r.leader.adminInFlight {
 		pr.follow(r, proposal{admin: &adminCommand{r.leader, then}})
 	}
-	r.leader.lastAdminIndex = r.leader.proposed
+	r.leader.lastAdminIndex, r.group.steady = r.leader.proposed, false
 	return r.leader.adminInFlight
 }
 

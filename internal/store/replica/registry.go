@@ -164,4 +164,9 @@ func (reg *registry) extend(r *replica, entries []*raftpb.Entry) {
 }
 
 // truncate drops r's entries up to index from memory.
-func (reg *registry) truncate(r *replica, index uint64) { reg.logBytes -= r.log.Forget(index) }
+func (reg *registry) truncate(r *replica, index uint64) {
+	reg.logBytes -= r.log.Forget(index)
+	if index > r.shared { // Some follower may now need a snapshot.
+		r.group.steady = false
+	}
+}

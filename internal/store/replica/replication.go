@@ -84,7 +84,7 @@ func (rep *replication) sendAppend(r *replica, m *raftpb.Message) {
 	if r.leader != nil && logstore.SizeOf(m.Entries) > bulkyBytes {
 		r.leader.follower(m.GetTo()).bulkyRound = rep.peers.NextRound()
 	}
-	if len(m.Entries) > 0 || r.leader == nil || r.leader.adminInFlight || r.progress(m.GetTo()).State != tracker.StateReplicate {
+	if len(m.Entries) > 0 || r.leader == nil || r.leader.adminInFlight || !r.group.steady && r.progress(m.GetTo()).State != tracker.StateReplicate {
 		rep.deliver(r, m)
 	}
 }
@@ -98,8 +98,14 @@ func (rep *replication) probeFollower(r *replica, id uint64) {
 		rep.replicas.replicating.add(r) // A later tick probes it, if those entries have not done.
 		return
 	}
-	r.raft().ReportUnreachable(id)
+	r.reportUnreachable(id)
 	rep.replicas.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.id, Term: new(r.leader.term)})
+}
+
+// reportUnreachable has Raft stop sending entries to a follower until that answers a probe.
+func (r *replica) reportUnreachable(id uint64) {
+	r.raft().ReportUnreachable(id)
+	r.group.steady = false
 }
 
 // heartbeatFor returns what a follower has not been told of the commit index, if anything. The caller must send it.
@@ -153,8 +159,11 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 	}
 	var stalled []uint64
 	heartbeats := make([]peers.Message, 0, 4)
-	shared := uint64(math.MaxUint64)
+	shared, keepingUp, members := uint64(math.MaxUint64), make([]match, 0, len(matches{})), 0
 	r.raft().WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if members++; !p.IsLearner && (id == r.id || p.State == tracker.StateReplicate && p.Match >= r.log.Base && p.Next > r.log.Last()) {
+			keepingUp = append(keepingUp, match{replica: id, index: p.Match})
+		}
 		if id == r.id {
 			return
 		}
@@ -181,6 +190,10 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 	})
 	r.shared = max(r.shared, min(shared, r.applied))
 	rep.replicas.truncate(r, min(r.shared, r.applied))
+	settled := r.shared >= l.lastAdminIndex && l.transferUntil == 0 && !r.desc.Joint() && r.merge == nil && !r.frozen
+	if r.group.steady = settled && members == len(matches{}) && len(keepingUp) == members; r.group.steady {
+		r.group.matches = matches(keepingUp)
+	}
 	for i := range heartbeats {
 		heartbeats[i].Shared = r.shared
 		if prompt {
@@ -233,6 +246,9 @@ func fromRaft(r *replica, m *raftpb.Message) peers.Message {
 // deliver sends one of r's Raft messages, which may be to r itself.
 func (rep *replication) deliver(r *replica, m *raftpb.Message) {
 	if m.GetTo() == r.id {
+		if m.GetType() == raftpb.MsgAppResp && r.keepAck(r.id, m.GetTerm(), m.GetIndex()) {
+			return // It matters only to the next commit, which visits Raft.
+		}
 		rep.replicas.stepRaft(r, m)
 		return
 	}
@@ -243,6 +259,7 @@ func (rep *replication) deliver(r *replica, m *raftpb.Message) {
 // transfer hands over to a voter. Requests are parked meanwhile.
 func (rep *replication) transfer(r *replica, to uint64) {
 	r.raft().TransferLeader(to)
+	r.group.steady = false
 	r.leader.transferUntil = rep.clock.Now + transferTime + rep.peers.Of(to).LongestEcho()
 	// Raft waits until every entry is acknowledged. Frames arrive in order, so sent is enough.
 	if p, last := r.progress(to), r.log.Last(); r.leader.proposed == last && p.State == tracker.StateReplicate && p.Match < last && p.Next > last {

@@ -66,7 +66,7 @@ func (ro *roles) serve(r *replica, floor timestamp.TS) {
 
 func (ro *roles) stepDown(r *replica) {
 	l := r.leader
-	r.leader = nil
+	r.leader, r.group.steady = nil, false
 	for _, id := range l.supporters {
 		ro.peers.Send(&peers.Message{Kind: peers.KindNotLeading, Range: r.rangeID, To: id, Term: l.term})
 	}
