@@ -19,8 +19,7 @@ const (
 	probeAgainAfter = 200 * time.Millisecond
 	// resendAfter is only a safety net: a lost frame is noticed by its number.
 	resendAfter = 2 * time.Second
-	// heartbeatInterval paces a busy store's heartbeats for a range that is only being
-	// written. Its next entries would mostly bring the same news for nothing.
+	// heartbeatInterval paces a busy store's heartbeats for a range that is only being written.
 	heartbeatInterval = 100 * time.Millisecond
 	// maxLagEntries is how far behind a follower may be and count as caught up.
 	maxLagEntries = 256
@@ -37,6 +36,8 @@ type replication struct {
 	copies   *copies
 
 	backlogs map[uint64]*backlog // By store.
+	// busy says that too many ranges are being written for each to get a heartbeat at every tick.
+	busy bool
 }
 
 // A follower is what a leader keeps about another replica, besides Raft's own.
@@ -135,9 +136,9 @@ func (rep *replication) announceCommit(r *replica) {
 
 // tick gives a tick to the leaders whose followers lack something.
 func (rep *replication) tick() {
-	busy := len(rep.replicas.replicating.members) > rep.limits.PromptRanges
+	rep.busy = len(rep.replicas.replicating.members) > rep.limits.PromptRanges
 	rep.replicas.replicating.keep(func(r *replica) bool {
-		if l := r.leader; busy && l != nil && rep.clock.Now < l.heartbeatAt && r.shared >= l.lastAdminIndex && l.transferUntil == 0 {
+		if l := r.leader; rep.busy && l != nil && rep.clock.Now < l.heartbeatAt && r.shared >= l.lastAdminIndex && l.transferUntil == 0 {
 			return true
 		}
 		return rep.tendFollowers(r)
@@ -253,6 +254,11 @@ func (rep *replication) deliver(r *replica, m *raftpb.Message) {
 		return
 	}
 	out := fromRaft(r, m)
+	if out.RaftType == raftpb.MsgApp && rep.busy && r.leadsSteadily() {
+		// Only heartbeats announce commits then. So a follower applies several entries in a row, and
+		// finds the range, and the locks that they release, in the processor's caches. See journal/peak.md.
+		out.Commit = min(out.Commit, r.shared)
+	}
 	rep.peers.Send(&out)
 }
 
