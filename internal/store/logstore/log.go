@@ -19,6 +19,9 @@ import (
 // EntryOverheadBytes is about what an entry takes in memory besides its data.
 const EntryOverheadBytes = 128
 
+// leastGrowth is for how many more entries a log makes room at once. A short one is emptied and filled again all the time.
+const leastGrowth = 8
+
 // A Log is a replica's entries, in memory. The journal makes them durable.
 type Log struct {
 	Base, BaseTerm uint64 // The entry before the first.
@@ -56,6 +59,9 @@ func (l *Log) Append(entries []*raftpb.Entry) int {
 		if e.GetIndex() == l.Last()+1 {
 			if e.GetTerm() != l.tailTerm {
 				l.tailFrom, l.tailTerm = e.GetIndex(), e.GetTerm()
+			}
+			if len(l.entries) == cap(l.entries) {
+				l.entries = slices.Grow(l.entries, leastGrowth)
 			}
 			l.entries = append(l.entries, e)
 			l.Bytes += len(e.Data) + EntryOverheadBytes

@@ -202,7 +202,7 @@ func (l *leader) line(a args) string {
 	case "push":
 		return describeStatus(l.push(Push{ID: ID{Start: timestamp.TS(start), Primary: string(primary)}, Abandoned: a.HasArg("abandoned")}))
 	case "finish": // As the pusher does.
-		h := l.Table.byStart[timestamp.TS(start)]
+		h := l.Table.firstWith(timestamp.TS(start))
 		h.Learn(l.push(Push{ID: h.ID}))
 		c = Finish(h)
 	case "get":

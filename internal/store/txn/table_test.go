@@ -54,7 +54,7 @@ func TestTheHoldersThatTheResolverSeesAreTheLocksThatARestartFinds(t *testing.T)
 			case 3, 4:
 				c = Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: start - min(start-1, 3)})
 			case 5:
-				if h := l.Table.byStart[timestamp.TS(start)]; h != nil {
+				if h := l.Table.firstWith(timestamp.TS(start)); h != nil {
 					h.Learn(l.push(Push{ID: h.ID}))
 				}
 				c = Expire(Push{ID: ID{Start: timestamp.TS(start), Primary: string(primary)}})
