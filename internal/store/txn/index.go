@@ -16,8 +16,13 @@ const maxPageLocks = 256
 // B-tree library because none can cut or join a tree without moving every item, and a
 // range must split within one turn however many locks it holds.
 //
-// A page has the first lock of each key, which leads to any that share the key. No page is empty, unless it is the only one.
-type index struct{ pages [][]*lock }
+// A page has the first lock of each key, which leads to any that share the key. No page is empty.
+type index struct {
+	pages [][]*lock
+	// An index that was empty begins in these, which saves two cache misses at each search.
+	pageRoom [1][]*lock
+	lockRoom [4]*lock
+}
 
 // seek returns the place of the first lock at or above key in the page where key belongs.
 func (x *index) seek(key []byte) (page, i int, found bool) {
@@ -51,7 +56,7 @@ func (x *index) insert(l *lock) bool {
 		return last.next == l
 	}
 	if len(x.pages) == 0 {
-		x.pages = [][]*lock{nil}
+		x.pages = append(x.pageRoom[:0], x.lockRoom[:0])
 	}
 	locks := slices.Insert(x.pages[page], i, l)
 	if len(locks) > maxPageLocks {
@@ -74,7 +79,7 @@ func (x *index) delete(l *lock) {
 		return
 	}
 	x.pages[page] = slices.Delete(x.pages[page], i, i+1)
-	if len(x.pages[page]) == 0 && len(x.pages) > 1 {
+	if len(x.pages[page]) == 0 {
 		x.pages = slices.Delete(x.pages, page, page+1)
 	}
 }
@@ -133,9 +138,6 @@ func (x *index) cut(key []byte) (right index) {
 
 // join appends pages whose keys are all above those of the index.
 func (x *index) join(pages ...[]*lock) {
-	if len(x.pages) == 1 && len(x.pages[0]) == 0 {
-		x.pages = x.pages[:0]
-	}
 	for _, page := range pages {
 		if len(page) > 0 {
 			x.pages = append(x.pages, page)
