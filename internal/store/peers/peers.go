@@ -10,7 +10,6 @@
 package peers
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -74,9 +73,10 @@ type Set struct {
 	// Frames counts those sent, and Suspicions the times that a peer was given up on.
 	Frames, Suspicions uint64
 
-	cfg   Config
-	clock *clock.Clock
-	all   []*Peer // In order of store.
+	cfg    Config
+	clock  *clock.Clock
+	all    []*Peer  // In order of store.
+	stores []uint64 // Theirs, so that a search reads no Peer.
 
 	roundWanted               bool
 	fenceDue                  time.Duration // When the next is, or 0 if fences come too often for a rest between them.
@@ -98,9 +98,10 @@ func (s *Set) All() []*Peer { return s.all }
 
 // Get returns a store's Peer, which it adds if need be.
 func (s *Set) Get(store uint64) *Peer {
-	i, found := slices.BinarySearchFunc(s.all, store, func(p *Peer, store uint64) int { return cmp.Compare(p.Store, store) })
+	i, found := slices.BinarySearch(s.stores, store)
 	if !found {
 		s.all = slices.Insert(s.all, i, &Peer{Link: support.Link{Store: store}})
+		s.stores = slices.Insert(s.stores, i, store)
 	}
 	return s.all[i]
 }
@@ -139,6 +140,7 @@ func (s *Set) Prune(shared map[uint64]bool) (removed []uint64) {
 		}
 		return remove
 	})
+	s.stores = slices.DeleteFunc(s.stores, func(store uint64) bool { return slices.Contains(removed, store) })
 	return removed
 }
 
