@@ -8,6 +8,8 @@ import (
 const (
 	// A loop that has not rested for maxUnrested is short of time.
 	maxUnrested = 50 * time.Millisecond
+	// A busy loop that finds nothing to do looks again after pollInterval.
+	pollInterval = 200 * time.Microsecond
 	// A loop is busy while it works for one part in busyShare of each busyPeriod.
 	busyShare, busyPeriod = 5, 250 * time.Millisecond
 )
@@ -15,14 +17,17 @@ const (
 // rest ends a turn, and waits for as long as the pacer says.
 //
 // A loop that has time to rest polls for its peers' frames, which then wake nobody. It goes on
-// taking turns for that, until one sends nothing. A loop that is short of time leaves the reading to other cores.
-func (s *store) rest() {
+// taking turns for that, until one sends nothing or, if it is busy, until the peers fall silent.
+// A loop that is short of time leaves the reading to other cores.
+func (s *store) rest(busy bool) {
 	now := time.Now()
 	owed, sent := s.pacer.endTurn(now)
 	if owed > 0 {
 		s.restedAt = now
 		s.receiver.Mute()
 		s.pacer.sleep(owed)
+	} else if !sent && busy && s.receiver.Muted() {
+		s.pacer.sleep(pollInterval)
 	} else if !sent || now.Sub(s.restedAt) > maxUnrested {
 		s.receiver.Unmute()
 	}
