@@ -4,6 +4,7 @@
 Their peak had not been measured. Offered 100,000 a second, the cluster committed only 32,000, and commit p99 over the next 15 s was 1.7 s.
 
 **Result.** Two changes each took a part off the cost, and 50,000 a second were carried in short runs. **The fall in an overload is not cured.**
+[Later work](#what-limits-whole-minutes) found why whole minutes at 50,000 failed, and brought them just within 100 ms.
 
 Unless a section says otherwise, figures are **single runs** of `rangefeed bench` for 4 to 6 s, on 32 AMD EPYC cores and on disk. Times are in ms.
 
@@ -102,3 +103,83 @@ These are single runs of the same build, on 32 cores, with clean histories.
 | `--stores 6 --ranges 100 --rate 1000 --round-trip 12ms --duration 30s` | Lag p99 16 ms, and 66 from send to checkpoint at the median |
 | `--scenario hot-key --only blind-writes --rate 1000 --stores 6 --ranges 60 --hot-rate 600 --round-trip 12ms --duration 20s` | 595 commits a second on one key, of 597 begun |
 | `--stock --rate 5000 --duration 15s` | Lag p99 57 ms and commit p99 26, against 60 and 39 for `ee6a5eae` |
+
+## What limits whole minutes
+
+We read each store's metrics and each thread's CPU time during the second half of `bench --duration 60s --rate 50000`, and ran `perf` for its last seconds.
+Every history in this section was clean. **The host's speed drifts:** one binary cost 602 µs a commit under `perf`, and 498 without it six minutes later. So compare only neighbouring runs.
+
+**We had inferred that the loop was full. At 50,000 it is nearly so, but admission's window was the limit.** Each loop ran for 80 to 85% of the time, and waited for a core for 7%.
+Its turns took 4 ms, and a store proposed 21,000 to 25,000 entries a second. A window of 384 entries then allows a round of Raft only 17 ms, which is four turns.
+So queues formed, the oracle shed, and the tail of seconds was the back-off of refused clients. The sequencer refused nothing, and the generators took under three cores.
+
+| One run each | Window | Committed a second | Refusals | Lag p50 / p99 | Commit p50 / p99 | Stores' µs |
+|---|---|---|---|---|---|---|
+| Before, on a first host | 384 | 49,390 | 2,067,944 | 19 / 63 | 58 / 6,125 | 348 |
+| … for 30 s, with the data in memory | 384 | All | 0 | 7 / 27 | 18 / 54 | 320 |
+| Changes 1 to 3 and the three small ones that were left out, on a second host | 384 | 49,240 | 472,869 | 13 / 74 | 28 / 3,106 | 352 |
+| **The same** | **768** | All | 0 | 11 / 59 | 24 / **92** | 340 |
+| … with 62,000 offered for 30 s | 768 | 59,879 | 617,561 | 25 / 80 | 56 / 4,586 | 293 |
+| **Changes 1 to 5,** on a third host | **768** | All | 0 | 12 / 50 | 26 / **92** | 336 |
+| … with leaders stepped side by side | 768 | All | 0 | 15 / 66 | 32 / 165 | 345 |
+
+The third host's memory had been touched beforehand, and it withheld 30 core-seconds from the last row's run, against 2 from the one above it.
+The product gets its 768 entries in another way: the window stays at 384, and a part's commit does not count in it. **These runs did not have that rule,** and we did not run the wider window without the changes below.
+
+Three things limit the peak now.
+
+- **The busiest store's loop.** At 62,000, three stores proposed 29,000 to 31,000 entries a second and had queues, while six proposed 21,000 to 24,000 and had next to none. All led about 333 ranges.
+- **Compactions.** They take 23 to 27% of the stores' CPU at the end of the minute, and under a quarter of the machine is idle. That is why short runs flatter.
+- **Cache misses.** The loop takes 135 µs a commit, for twelve entries on replicas. Raft's library has over a quarter of that, and no function of ours has over 3.2%.
+
+### The changes
+
+1. **A steady leader tells Raft of acknowledgements only when they can commit** (`replica/acks.go`). The first and the third wait for its next visit. It also drops empty appends without asking Raft for the follower's state.
+2. **A busy store's appends do not announce new commits.** Heartbeats do, every 100 ms or so. A follower then applies several entries in a row, and a commit finds its lock in the cache.
+   It falls behind by at most 64 KiB of log, which a new leader must apply.
+3. **A table searches up to eight holders without a map,** and keeps their list within itself.
+4. **The first locks of an index lie within the table too, and a peer is found without reading the others.** The two searches had been 3.9% and 1.6% of the loop. They were not profiled again.
+5. **A busy loop goes on polling through a turn that sends nothing.** It used to give up all its sockets then, and the next frame on each woke a thread.
+
+The first three were added one at a time, for 14 s each at the reference load. These are cores of all nine stores, by `perf`.
+The loop's calls on sockets did not change, so they show the host's drift.
+
+| | Draining replicas | … followers | … Raft's `Step` | … applying | Calls on sockets |
+|---|---|---|---|---|---|
+| Before | 2.77 | 0.76 | 0.83 | 1.02 | 0.82 |
+| Change 1 | 2.47 | 0.65 | 0.76 | 0.89 | 0.77 |
+| 1 and 2 | 2.32 | 0.48 | 0.75 | 0.72 | 0.78 |
+| 1 to 3 | 2.16 | 0.45 | 0.68 | 0.69 | 0.76 |
+
+After that drift, they take about a sixth off draining. Only change 2 stands clear of the noise by itself.
+
+**Yet a commit cost no less at the reference load:** 502 µs against 498, in two neighbouring runs. The connections' goroutines had grown from 1.8% of the profile to 4.1%.
+We infer that a quicker loop more often found nothing to do, and so stopped polling. Change 5 followed from that. These runs took 12 s each, on the third host.
+
+| | Lag p99 | Commit p99 | Stores' µs |
+|---|---|---|---|
+| Before | 8.3, 40\* | 20.5, 70\* | 528, 590\* |
+| Changes 1 to 4 | 8.0, 8.0 | 19.0, 19.2 | 536, 526 |
+| **Changes 1 to 5** | 7.5, 7.8 | 18.5, 18.8 | **502, 507** |
+| … with TLS | 10.1 | 20.0 | 539 |
+
+The host withheld over a quarter of the cores from the run with a star. The changes were not timed for a whole minute at this load.
+
+### TLS
+
+The run with a lag p99 of 42 ms did not repeat. Before any change, a run of 30 s with TLS stood between two without.
+Its lag p99 was 10.2 ms against 9.0 and 9.1, its commit p99 21.9 against 21.2 and 20.6, and it cost 576 µs against 548 and 546.
+So TLS costs 5 to 7% more CPU and commit time. It added 13% to lag p99 there, and 32% in the one short run above.
+
+### What was left out
+
+- **[Stepping leaders side by side](store-cpu-side-by-side.patch)** showed no gain for the third time, now from 64 leaders on. Its one run had the busier host, but the machine has few cores to spare at the peak anyway.
+- **Huge pages for 768 MiB of the heap.** We guessed that the heap outgrew 256 MiB in long runs. A store has only about 330 MiB at the peak, and nothing was gained.
+- **Raw system calls on the loop's sockets** need `unsafe`, and their gain was within the drift.
+- **Leaving all frames to other threads when the loop is full** hardly ever took effect at 50,000, and could save 5% of the loop at the most.
+
+### The way to 80,000 and 300 µs
+
+Neither is near. If leaders were balanced by their entries, the busiest store at 62,000 would have had a fifth fewer.
+At the reference load, about two fifths of the cost come with each turn: Go's scheduler takes 15%, gRPC about 12%, the loop's sockets 7% and syncs 6%.
+Beyond those, a commit needs fewer entries, or a Raft that is cheaper for a steady leader.

@@ -35,7 +35,7 @@ The library took 38% of 60% of 667 µs, or 150 µs, before the cost of collectin
    and `TestASteadyFollowerDoesJustWhatRaftWould` compares the two paths frame by frame.
 2. **A range's writes of one turn are one proposal** (`group.go`). They stay separate entries, but draw one append and one acknowledgement for each replica.
    The leader counts its uncommitted bytes itself, since it must know at once whether a write was taken. So a split or a change of members is no longer refused by a full log.
-3. **Acknowledgements that commit nothing wait. This one is not merged,** and is kept as [a patch](raft-path-late-acks.patch). A leader visits Raft five times for an entry: to propose, for three acknowledgements, and at a tick.
+3. **Acknowledgements that commit nothing wait. This one stayed a patch,** and [a later form of it](peak.md#the-changes) was merged. A leader visits Raft five times for an entry: to propose, for three acknowledgements, and at a tick.
    With the patch, its own acknowledgement waits for a follower's, and the second follower's waits for the next proposal or tick. The log also keeps its last term,
    because to read that from an old entry is a cache miss. It passed the tests of `replica` and 260 seeds, but its gain was within the noise of the only benchmark that it met.
 

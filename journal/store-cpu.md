@@ -117,7 +117,7 @@ Three stores had 300 ranges, on five cores of a busy machine and on disk, for th
 
 ## What was left out
 
-- **[Late acknowledgements](raft-path-late-acks.patch)** again gained nothing that we could measure, at the reference load or in `BenchmarkCommitsOnManyRanges`: 70 to 79 µs with them, and 71 to 77 without.
+- **Late acknowledgements,** which were [merged later](peak.md#the-changes), again gained nothing that we could measure, at the reference load or in `BenchmarkCommitsOnManyRanges`: 70 to 79 µs with them, and 71 to 77 without.
 - **[Stepping leaders side by side](store-cpu-side-by-side.patch)** takes the first Ready of each on four cores, once 32 have news. The patch passes 312 seeds, a seventh of which use it.
   Its gain in four runs was within the noise, which is too little for more threads.
 - **Resting with `nanosleep`.** The second series rested so, and the product uses Go's timers. A goroutine in a system call keeps its place in the scheduler

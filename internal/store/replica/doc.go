@@ -57,7 +57,7 @@
 //   - In [driver.stepNow], for one replica, when a message's effect is needed at once. That method lists the cases.
 //
 // Messages and writes wait in the replica's [group] until something calls [replica.raft], so whoever reads Raft's
-// state sees their effect.
+// state sees their effect. Acknowledgements that can commit nothing wait there too, and leave the replica clean (acks.go).
 //
 // # Invariants
 //
