@@ -66,7 +66,7 @@ type Down struct {
 	// Fence, unless zero, is below all timestamps that are still to be handed out. Unlike
 	// a fence that the store has asked for, it may be below some that already have been.
 	Fence timestamp.TS
-	// Window is how many votes the store may now leave unanswered.
+	// Window is how many votes in favour may be pending before the store refuses further parts.
 	Window int
 }
 

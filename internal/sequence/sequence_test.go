@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,7 @@ type world struct {
 	round, confirmed uint64
 	last             timestamp.TS
 	deposed          bool
+	window           int // If set, it replaces the one that the oracle gives.
 }
 
 type store struct {
@@ -84,6 +86,7 @@ func (w *world) deliverDown(i int) {
 		return
 	}
 	m := DownOf(s.downs[0].Proto())
+	m.Window = cmp.Or(w.window, m.Window)
 	s.downs, s.received = s.downs[1:], s.received+1
 	s.Receive(m, w.now, func(p Part, commit timestamp.TS) {
 		if _, again := s.answers[p]; again || commit != 0 && commit <= s.promised {
@@ -276,18 +279,53 @@ func TestPartsMayBeLaterInAClusterWhereAllAreSlow(t *testing.T) {
 }
 
 func TestAStoreSendsNoMoreThanItsWindowAndRefusesFurtherParts(t *testing.T) {
+	const sendable = sendFactor * minWindow
 	w := newWorld(t, 1)
 	s := w.stores[0]
-	for n := range timestamp.TS(minWindow + 10) {
+	for n := range timestamp.TS(sendable + 10) {
+		if full := errors.Is(s.Admit(w.now), ErrWindowFull); full != (n >= minWindow) {
+			t.Fatalf("with %d votes pending, Admit says %v", n, s.Admit(w.now))
+		}
 		w.vote(0, part(n, 0, 1))
+		s.Refuse(part(10_000+n, 0, 2), w.now)
 	}
-	s.Refuse(part(1000, 0, 2), w.now)
 	w.flush(0)
-	if w.flush(0); len(s.ups) != 1 || len(s.ups[0].Votes) != minWindow || !errors.Is(s.Admit(w.now), ErrWindowFull) || s.Pending() != minWindow+10 {
-		t.Fatalf("%d messages, %d votes pending, and Admit says %v", len(s.ups), s.Pending(), s.Admit(w.now))
+	if w.flush(0); len(s.ups) != 1 || len(s.ups[0].Votes) != sendable || s.Pending() != sendable+10+minWindow {
+		t.Fatalf("%d messages, and %d votes pending", len(s.ups), s.Pending())
 	}
-	if w.run(10 * time.Millisecond); len(s.answers) != minWindow+10 || s.Admit(w.now) != nil {
-		t.Fatalf("%d votes were answered, and Admit says %v", len(s.answers), s.Admit(w.now))
+	if w.run(10 * time.Millisecond); len(s.answers) != sendable+10 || s.Admit(w.now) != nil || s.against != 0 {
+		t.Fatalf("%d votes were answered, %d against are pending, and Admit says %v", len(s.answers), s.against, s.Admit(w.now))
+	}
+}
+
+// Each store gets eight windows of parts a second, and a transaction's second part comes 10 ms after its first.
+func TestCommitsResumeOnceFullWindowsHaveNoOtherCause(t *testing.T) {
+	const stores, stall, calm, end = 8, 500, 1500, 3000 // In milliseconds.
+	w, dice := newWorld(t, stores), rand.New(rand.NewPCG(1, 1))
+	w.window = minWindow
+	for ms := range timestamp.TS(end) {
+		w.deposed = ms < stall
+		for k := range timestamp.TS(stores) {
+			for _, p := range []Part{part((ms+10)*stores+k, 0, 2), part(ms*stores+k, 1, 2)} {
+				if i := dice.IntN(stores); w.stores[i].Admit(w.now) == nil {
+					w.vote(i, p)
+				} else {
+					w.stores[i].Refuse(p, w.now)
+				}
+			}
+		}
+		w.run(time.Millisecond)
+	}
+	stamped := 0
+	for _, s := range w.stores {
+		for p, commit := range s.answers {
+			if p.Start >= calm*stores && commit != 0 {
+				stamped++
+			}
+		}
+	}
+	if offered := 2 * stores * (end - calm); stamped < offered*95/100 {
+		t.Errorf("from a second after the stall, %d of %d parts were stamped", stamped, offered)
 	}
 }
 

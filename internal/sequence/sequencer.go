@@ -12,7 +12,10 @@ import (
 
 const (
 	// The stores share totalWindow unanswered votes, within these bounds for each.
-	totalWindow, minWindow, maxWindow = 1 << 18, 256, 1 << 14
+	totalWindow, minWindow, maxWindow = 1 << 21, 256, 1 << 14
+	// A store may send sendFactor times its window. It must be able to vote against, and for the parts that
+	// were on their way when the window filled, or two stores could each hold back the votes that the other waits for.
+	sendFactor = 4
 	// maxBatch bounds the transactions that one step stamps.
 	maxBatch = 1 << 15
 	// While any vote is unanswered, its store needs fences, and a sign of life. It gets them at least so often.
@@ -97,7 +100,7 @@ func (q *Sequencer[S]) Hear(from S, m *Up, now time.Duration) error {
 		return nil
 	}
 	malformed := func(v Vote) bool { return v.Index >= v.Count || v.Count > MaxParts || v.Mark > m.Mark }
-	if s.unanswered+len(m.Votes) > maxWindow || slices.ContainsFunc(m.Votes, malformed) {
+	if s.unanswered+len(m.Votes) > sendFactor*maxWindow || slices.ContainsFunc(m.Votes, malformed) {
 		return errBadVote
 	}
 	if n := len(s.marks); n == 0 || m.Mark > s.marks[n-1].number {

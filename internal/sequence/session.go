@@ -39,6 +39,7 @@ type Session[T any] struct {
 	sent       []cast[T]
 	first      uint64
 	unanswered int
+	against    int // Among the pending votes.
 	fence      timestamp.TS
 
 	// The oracle has owed a message since quietSince. Silent has seen silence of that time pass, up to checkedAt.
@@ -64,7 +65,9 @@ func (s *Session[T]) Open(now time.Duration) {
 // outcomes are in doubt. Votes that were not sent wait for the next session.
 func (s *Session[T]) Close() (voted []T) {
 	for _, c := range s.sent {
-		if !c.answered && !c.Against {
+		if c.Against {
+			s.against--
+		} else if !c.answered {
 			voted = append(voted, c.kept)
 		}
 	}
@@ -78,7 +81,7 @@ func (s *Session[T]) Admit(now time.Duration) error {
 	switch {
 	case !s.open && now >= s.graceUntil:
 		return ErrNoSession
-	case s.Pending() >= s.window:
+	case s.Pending()-s.against >= s.window:
 		return ErrWindowFull
 	}
 	return nil
@@ -98,16 +101,18 @@ func (s *Session[T]) Vote(p Part, mark uint64, kept T, now time.Duration) {
 	s.unsent = append(s.unsent, cast[T]{Vote: Vote{Part: p, Mark: mark}, kept: kept, at: now})
 }
 
-// Refuse queues a vote against, if there is room. That only spares the other parts their wait.
+// Refuse queues a vote against, which spares the other parts their wait. Such votes have a window of their own. Otherwise
+// a store whose window was full would refuse in silence, and the parts that it left waiting would keep other stores' windows full.
 func (s *Session[T]) Refuse(p Part, now time.Duration) {
-	if p.Count > 1 && s.Pending() < s.window {
+	if p.Count > 1 && s.against < s.window {
+		s.against++
 		s.unsent = append(s.unsent, cast[T]{Vote: Vote{Part: p, Against: true}, at: now})
 	}
 }
 
 // Flush returns the next message to send, or nil. No read or watermark of the store may have passed floor, which must never fall.
 func (s *Session[T]) Flush(floor timestamp.TS, now time.Duration) *Up {
-	n := max(min(len(s.unsent), s.window-s.unanswered), 0)
+	n := max(min(len(s.unsent), sendFactor*s.window-s.unanswered), 0)
 	// Votes wait once the oracle is late, since those that are sent will be in doubt if it has failed.
 	if !s.open || n == 0 && s.mark == s.sentMark || s.unanswered > 0 && now-s.quietSince > s.patience(now)/silenceFactor {
 		return nil
@@ -145,7 +150,9 @@ func (s *Session[T]) Receive(m *Down, now time.Duration, answer func(kept T, com
 		}
 		c := s.sent[i]
 		s.sent[i] = cast[T]{answered: true}
-		if s.unanswered--; !c.Against {
+		if s.unanswered--; c.Against {
+			s.against--
+		} else {
 			answer(c.kept, a.Commit)
 		}
 	}
@@ -171,7 +178,9 @@ func (s *Session[T]) Expire(now time.Duration) (expired []T) {
 	}
 	n, limit := 0, maxUnsent+s.patience(now)
 	for ; n < len(s.unsent) && now-s.unsent[n].at > limit; n++ {
-		if c := s.unsent[n]; !c.Against {
+		if c := s.unsent[n]; c.Against {
+			s.against--
+		} else {
 			expired = append(expired, c.kept)
 		}
 	}

@@ -27,8 +27,8 @@ const (
 	ratePerGenerator = 30_000
 	// With more stores its messages are smaller, and each commit costs it more, until each has messages of its own.
 	storesPerGenerator, unbatchedRatePerGenerator = 25, 2000
-	warmUpSeconds      = 3
-	minPartSeconds     = 3
+	warmUpSeconds                                 = 3
+	minPartSeconds                                = 3
 )
 
 // Config is the size of a run. Start from Scenario.Config.

@@ -96,7 +96,7 @@ func TestPartsBeyondTheWindowOfVotesTakeNoLocks(t *testing.T) {
 	for i := range 1000 {
 		a := c.left.submit(c.blind(string(rune('a'+i%8)), "z").part(0))
 		if c.run(TickInterval); a.done {
-			if s := c.left.host.Stats(); !txn.SaysBeginAgain(a.reply) || s.Locks.Keys != i || s.Parts.Pending != i || s.Parts.Refused != 1 {
+			if s := c.left.host.Stats(); !txn.SaysBeginAgain(a.reply) || s.Locks.Keys != i || s.Parts.Pending != i+1 || s.Parts.Refused != 1 { // The last vote is against.
 				t.Fatalf("part %d was told %v, with %d locks and %+v", i, a.reply, s.Locks.Keys, s.Parts)
 			}
 			return

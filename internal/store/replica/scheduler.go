@@ -377,7 +377,7 @@ func (sch *scheduler) proposeEffects(r *replica, req *Request, out txn.Outcome) 
 	}
 	if e.Locks() && e.Sequenced() {
 		if refusal := sch.parts.Admit(); refusal != nil {
-			req.Done(refusal, nil)
+			sch.refuseLocks(req, refusal)
 			return
 		}
 		req.mark = sch.parts.Mark()
