@@ -82,11 +82,15 @@ fuzz:
 		go test "./$$(dirname $$found)" -run '^$$' -fuzz "^$${found#*:}$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 2s || failed="$$failed $$found"; \
 	done; test -z "$$failed" || { echo "failed:$$failed"; exit 1; }
 
-# Rangefeed beside etcd, PostgreSQL and Kafka. See docs/comparison.md.
-compare: build
+# Rangefeed beside MongoDB, etcd, PostgreSQL and Kafka. See docs/comparison.md.
+MONGODB ?= 7.0.34
+compare: build .cache/mongodb-$(MONGODB)/bin/mongos
 	integration/fetch.sh peers
 	cd compare && go test . && go build -o ../bin/compare . && go build -o ../bin/etcd go.etcd.io/etcd/server/v3
-	bin/compare $(ARGS)
+	bin/compare -mongo-bin .cache/mongodb-$(MONGODB)/bin $(ARGS)
+
+.cache/mongodb-%/bin/mongos:
+	micromamba create --yes --quiet --channel conda-forge --prefix $(CURDIR)/.cache/mongodb-$* mongodb=$*
 
 # Plants bugs one at a time, and fails if the tests miss one.
 mutants:

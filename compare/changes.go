@@ -33,7 +33,9 @@ func fillerOf(id int) []byte {
 	return filler[id*valueBytes%(len(filler)-valueBytes):][:valueBytes-digits]
 }
 
-func keyOf(id int) []byte { return fmt.Appendf(nil, "%s%0*d", keyPrefix, digits, placeOf(id)) }
+func keyAt(place int) []byte { return fmt.Appendf(nil, "%s%0*d", keyPrefix, digits, place) }
+
+func keyOf(id int) []byte { return keyAt(placeOf(id)) }
 
 func valueOf(id int) []byte {
 	return append(fmt.Appendf(make([]byte, 0, valueBytes), "%0*d", digits, id), fillerOf(id)...)

@@ -1,5 +1,6 @@
 // Command compare measures Rangefeed beside what a user would otherwise pick:
-// etcd's watch, PostgreSQL's logical replication and a Kafka consumer.
+// a sharded MongoDB's change stream, etcd's watch, PostgreSQL's logical
+// replication and a Kafka consumer.
 //
 // Each round starts each system afresh, one at a time, and gives it the same
 // keys and values. A figure is reported only if every change arrived exactly
@@ -30,12 +31,13 @@ const (
 )
 
 type config struct {
-	bin, jars string
-	rate      int
-	warmUp    time.Duration
-	measure   time.Duration
-	backlog   int
-	drainFor  time.Duration
+	bin, jars, mongoBin string
+	rate, lowRate       int
+	mongoNudge          time.Duration
+	warmUp              time.Duration
+	measure             time.Duration
+	backlog             int
+	drainFor            time.Duration
 }
 
 // A system is a running database or log.
@@ -61,20 +63,23 @@ type feed struct {
 }
 
 var systems = map[string]func(ctx context.Context, cfg config, dir string) (system, error){
-	"rangefeed": startRangefeed, "etcd": startEtcd, "postgres": startPostgres, "kafka": startKafka,
+	"rangefeed": startRangefeed, "mongo": startMongo, "etcd": startEtcd, "postgres": startPostgres, "kafka": startKafka,
 }
 
 func main() {
 	var cfg config
 	flag.StringVar(&cfg.bin, "bin", "bin", "directory with the rangefeed and etcd binaries")
 	flag.StringVar(&cfg.jars, "jars", ".cache/integration/kafka", "directory with Kafka's jars")
-	flag.IntVar(&cfg.rate, "rate", 5000, "transactions offered a second")
+	flag.StringVar(&cfg.mongoBin, "mongo-bin", "", "directory with mongod and mongos (default: look in PATH)")
+	flag.DurationVar(&cfg.mongoNudge, "mongo-nudge", 10*time.Millisecond, "time between the notes that keep MongoDB's idle shards from delaying its stream")
+	flag.IntVar(&cfg.lowRate, "low-rate", 30, "transactions offered a second in the light load")
+	flag.IntVar(&cfg.rate, "rate", 5000, "transactions offered a second in the heavy load, which MongoDB is spared")
 	flag.DurationVar(&cfg.warmUp, "warm-up", time.Second, "steady load that is checked but not measured")
 	flag.DurationVar(&cfg.measure, "measure", 10*time.Second, "steady load that is measured")
 	flag.IntVar(&cfg.backlog, "backlog", 500_000, "changes in the backlog")
 	flag.DurationVar(&cfg.drainFor, "drain-for", 2*time.Second, "how long to keep reading the backlog again")
 	rounds := flag.Int("rounds", 3, "turns for each system")
-	names := flag.String("systems", "rangefeed,etcd,postgres,kafka", "the systems, in the order of their turns")
+	names := flag.String("systems", "rangefeed,mongo,etcd,postgres,kafka", "the systems, in the order of their turns")
 	flag.Parse()
 	debug.SetGCPercent(gcPercent)
 	if err := run(cfg, *rounds, strings.Split(*names, ",")); err != nil {
@@ -86,15 +91,21 @@ func main() {
 func run(cfg config, rounds int, names []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	if cfg.rate < 1 || cfg.backlog < 1 || transactions(cfg.rate, cfg.measure) < 1 {
-		return fmt.Errorf("-rate, -measure and -backlog must leave something to measure")
+	if least := min(cfg.rate, cfg.lowRate); least < 1 || cfg.backlog < 1 || transactions(least, cfg.measure) < 1 {
+		return fmt.Errorf("-rate, -low-rate, -measure and -backlog must leave something to measure")
+	}
+	if cfg.mongoNudge < 2*time.Millisecond {
+		return fmt.Errorf("-mongo-nudge must be at least 2ms, since the stream polls twice as often and in whole milliseconds")
 	}
 	for _, name := range names {
 		if systems[name] == nil {
 			return fmt.Errorf("there is no system %q; see -help", name)
 		}
 	}
-	steady := &table{columns: []string{"Steady load", "Commit p50, ms", "Commit p99, ms", "Event p50, ms", "Event p99, ms", "Servers, µs a change", "Client, µs a change"}}
+	var steady []*table
+	for _, rate := range []int{cfg.lowRate, cfg.rate} {
+		steady = append(steady, &table{columns: []string{fmt.Sprint(rate, " transactions/s"), "Commit p50, ms", "Commit p99, ms", "Event p50, ms", "Event p99, ms", "Servers, µs a change", "Client, µs a change"}})
+	}
 	drains := &table{columns: []string{"Backlog", "Thousand changes/s", "Servers, µs a change", "Client, µs a change"}}
 	for round := range rounds {
 		for _, name := range names {
@@ -104,13 +115,13 @@ func run(cfg config, rounds int, names []string) error {
 			}
 		}
 	}
-	fmt.Printf("%d cores, %d transactions/s of %d changes, a backlog of %d; median (least–most) of %d rounds\n\n%s\n%s",
-		runtime.NumCPU(), cfg.rate, steadyWrites, cfg.backlog, rounds, steady, drains)
+	fmt.Printf("%d cores, transactions of %d changes, a backlog of %d; median (least–most) of %d rounds\n\n%s\n%s\n%s",
+		runtime.NumCPU(), steadyWrites, cfg.backlog, rounds, steady[0], steady[1], drains)
 	return nil
 }
 
 // turn starts a system, takes each of its measurements once and removes it.
-func turn(ctx context.Context, cfg config, name string, steady, drains *table) error {
+func turn(ctx context.Context, cfg config, name string, steady []*table, drains *table) error {
 	ctx, cancel := context.WithTimeout(ctx, turnTimeout+2*(cfg.warmUp+cfg.measure))
 	defer cancel()
 	dir, err := os.MkdirTemp("", "rangefeed-compare-")
@@ -124,25 +135,30 @@ func turn(ctx context.Context, cfg config, name string, steady, drains *table) e
 	}
 	defer sys.close()
 
-	// Each live feed has a load of its own, so that the CPU is that feed's.
-	feeds, err := sys.live(ctx)
-	written := 0
-	for i := 0; err == nil && i < len(feeds); i++ {
-		n := steadyWrites * transactions(cfg.rate, cfg.warmUp+cfg.measure)
-		var figures []float64
-		if figures, err = measureSteady(ctx, cfg, sys, feeds[i], newChecklist(written, n)); err != nil {
-			return fmt.Errorf("%s: %w", feeds[i].name, err)
-		}
-		steady.add(feeds[i].name, figures)
-		if written += n; i+1 < len(feeds) {
-			feeds, err = sys.live(ctx)
-		}
+	rates := []int{cfg.lowRate, cfg.rate}
+	if name == "mongo" { // It carries only a few hundred transactions a second across shards.
+		rates = rates[:1]
 	}
-	if err != nil {
-		return err
+	written := 0
+	for i, rate := range rates {
+		// Each live feed has a load of its own, so that the CPU is that feed's.
+		for way, ways := 0, 1; way < ways; way++ {
+			feeds, err := sys.live(ctx)
+			if err != nil {
+				return err
+			}
+			n := steadyWrites * transactions(rate, cfg.warmUp+cfg.measure)
+			figures, err := measureSteady(ctx, cfg, rate, sys, feeds[way], newChecklist(written, n))
+			if err != nil {
+				return fmt.Errorf("%s at %d a second: %w", feeds[way].name, rate, err)
+			}
+			steady[i].add(feeds[way].name, figures)
+			written, ways = written+n, len(feeds)
+		}
 	}
 
-	if feeds, err = sys.stored(ctx); err != nil {
+	feeds, err := sys.stored(ctx)
+	if err != nil {
 		return err
 	}
 	if err := writeBacklog(ctx, sys, written, cfg.backlog); err != nil {

@@ -25,8 +25,8 @@ func transactions(rate int, d time.Duration) int { return int(d.Seconds() * floa
 
 // measureSteady offers transactions at a fixed rate, however slowly they commit,
 // and times each from being handed to its client.
-func measureSteady(ctx context.Context, cfg config, sys system, f feed, list *checklist) ([]float64, error) {
-	total, warm := len(list.seen)/steadyWrites, transactions(cfg.rate, cfg.warmUp)
+func measureSteady(ctx context.Context, cfg config, rate int, sys system, f feed, list *checklist) ([]float64, error) {
+	total, warm := len(list.seen)/steadyWrites, transactions(rate, cfg.warmUp)
 	sent, commits, events := make([]time.Duration, total), make([]time.Duration, total), make([]time.Duration, len(list.seen))
 	group, ctx := errgroup.WithContext(ctx)
 	began := time.Now()
@@ -42,7 +42,7 @@ func measureSteady(ctx context.Context, cfg config, sys system, f feed, list *ch
 		if txn == warm {
 			group.Go(func() (err error) { before, err = usageOf(sys); return err })
 		}
-		time.Sleep(time.Duration(txn)*time.Second/time.Duration(cfg.rate) - time.Since(began))
+		time.Sleep(time.Duration(txn)*time.Second/time.Duration(rate) - time.Since(began))
 		sent[txn] = time.Since(began)
 		group.Go(func() error {
 			err := sys.write(ctx, list.first+txn*steadyWrites, steadyWrites)

@@ -16,7 +16,7 @@ import (
 const ranges = 30
 
 // rangefeed is three control nodes, three stores and a capture node, all with
-// their defaults, written to through TiKV's own client.
+// their defaults, written to through client/kv, which commits as the cluster advises.
 type rangefeed struct {
 	servers
 	cluster *cluster.Cluster
