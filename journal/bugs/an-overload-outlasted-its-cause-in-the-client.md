@@ -29,6 +29,9 @@ We tried these in the servers, and with each under 70 a second committed afterwa
 - Holding the refusals of shed transactions for up to 5 s, which does help writers that cancel.
 - Answering them at once with `ServerIsBusy` for their first 3 s, so that deadlines pass in the client's own backoff and not in a request.
 - Allowing 64 calls at once on a connection to control, so that the look-ups that are sent are answered in time. That was tried alone and with the last. With 128, a consumer's checkpoint once stood for 15 s.
+- Answering only 500 repeated look-ups a second on each connection, and none whose deadline is near. The others were told of no range, so that they would sleep where a deadline does no harm.
+  We also held those answers for a second, and made 30% of them fail outright. Nothing committed in the 25 s after a surge with any of the three. A profile showed why:
+  each transaction that has timed out leaves a rollback in the background, and the look-ups of those rollbacks took 56% of the client's time, long after the surge.
 
 **Still open: a stall of every store, under TiKV's client without deadlines** (`-carry -fault stall-all`). At 3,000 a second, which was near the peak, 1,763 to 2,663 committed over the 24 s after a stall of 3 s, in five runs.
 The stores' core then goes into refusing, and the oracle keeps its limit low. At 2,000 a second, two runs had made up their backlog in 12 and 23 s, and `client/kv` did so at 3,000 in 15 s.
