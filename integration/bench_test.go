@@ -127,7 +127,7 @@ func peakMemoryKiB(pid int) (kib int) {
 }
 
 func (l *backlog) drainIntoEach(b *testing.B) {
-	for _, kind := range []string{"parquet", "parquet-s3", "kafka", "kafka-debezium", "opensearch"} {
+	for _, kind := range []string{"parquet", "parquet-s3", "iceberg", "kafka", "kafka-debezium", "opensearch"} {
 		b.Run(kind, func(b *testing.B) {
 			s := systems[kind](b)
 			b.Run("sink", func(b *testing.B) { l.drain(b, s) })

@@ -42,6 +42,12 @@ fetch_tikv-old() { fetch_tikv "$1"; }
 fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
 fetch_engines() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/engines.txt; }
 fetch_avro() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check 'confluent-kafka[avro]==2.16.2'; }
+fetch_iceberg() {
+  python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check chdb==4.4.0 chdb-core==26.9.0
+  for jar in iceberg-spark-runtime-4.0_2.13 iceberg-aws-bundle; do
+    mvn --quiet --batch-mode org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy -Dartifact="org.apache.iceberg:$jar:1.12.0" -DoutputDirectory="$1/jars"
+  done
+}
 fetch_registry() {
   mvn --quiet --batch-mode org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy \
     -Dartifact=io.apicurio:apicurio-registry-app:2.3.1.Final:tar.gz:all -DoutputDirectory="$1"
@@ -94,6 +100,7 @@ engines=$!
 once kafka java/kafka/*
 once opensearch java/opensearch/*
 once registry
+once iceberg
 once readers java/readers/*
 module=(../java/pom.xml ../java/src/main/java/io/rangefeed/*)
 once java "${module[@]}" ../examples/java/pom.xml ../examples/java/src/main/java/*

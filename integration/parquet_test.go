@@ -29,10 +29,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	// Without credentials, the S3 client would go and ask a cloud's metadata service.
-	os.Setenv("AWS_ACCESS_KEY_ID", "test")
-	os.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	os.Setenv("AWS_REGION", "us-east-1")
+	outside.UseS3Keys()
 	m.Run()
 }
 

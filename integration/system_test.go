@@ -45,6 +45,7 @@ var systems = map[string]func(testing.TB) system{
 	"opensearch":     func(t testing.TB) system { return startOpenSearch(t) },
 	"parquet":        func(t testing.TB) system { return startDirectory(t) },
 	"parquet-s3":     func(t testing.TB) system { return startS3(t) },
+	"iceberg":        func(t testing.TB) system { return startIceberg(t) },
 	"webhook":        func(t testing.TB) system { return startWebhook(t) },
 	"kafka":          func(t testing.TB) system { return startKafka(t, false) },
 	"kafka-debezium": func(t testing.TB) system { return startKafka(t, true) },

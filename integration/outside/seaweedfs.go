@@ -23,12 +23,14 @@ type SeaweedFS struct {
 }
 
 // StartSeaweedFS runs it for the length of the test, on loopback and without telemetry.
-func StartSeaweedFS(t testing.TB) *SeaweedFS {
+func StartSeaweedFS(t testing.TB) *SeaweedFS { return startSeaweedFS(t, "0") }
+
+func startSeaweedFS(t testing.TB, catalogPort string) *SeaweedFS {
 	addr, port := address(t)
 	s := &SeaweedFS{server: newServer(t), Addr: addr, Bucket: "vault"}
 	args := []string{
 		"server", "-dir=" + s.dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=32",
-		"-s3", "-s3.port=" + port, "-s3.port.iceberg=0", "-s3.localSocket=" + filepath.Join(s.dir, "s3.sock"), "-filer.localSocket=" + filepath.Join(s.dir, "filer.sock"),
+		"-s3", "-s3.port=" + port, "-s3.port.iceberg=" + catalogPort, "-s3.localSocket=" + filepath.Join(s.dir, "s3.sock"), "-filer.localSocket=" + filepath.Join(s.dir, "filer.sock"),
 	}
 	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
 		_, port := address(t)
@@ -53,4 +55,12 @@ func StartSeaweedFS(t testing.TB) *SeaweedFS {
 // Env returns the variables that give a client its credentials.
 func (*SeaweedFS) Env() []string {
 	return []string{"AWS_ACCESS_KEY_ID=" + s3Key, "AWS_SECRET_ACCESS_KEY=" + s3Secret, "AWS_REGION=" + s3Region}
+}
+
+// UseS3Keys gives those to this process and its children. Without any, an S3 client would go and ask a cloud's metadata service.
+func UseS3Keys() {
+	for _, setting := range new(SeaweedFS).Env() {
+		name, value, _ := strings.Cut(setting, "=")
+		os.Setenv(name, value)
+	}
 }

@@ -14,6 +14,28 @@ import (
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
+func TestAStandbyTakesOverAnIcebergTable(t *testing.T) {
+	t.Parallel()
+	outside.UseS3Keys()
+	l, lake := startLab(t), outside.StartIceberg(t)
+	args := append(lake.Flags("freight"), "--table=loads", "--interval=100ms", "--standby")
+	writeAndAwait := func(value string) {
+		l.commit(t, "load/1", value)
+		eventually(t, func() error {
+			if got := lake.ClickHouse(t, "freight", "loads", "SELECT value FROM t"); len(got) != 1 || got[0] != value {
+				return fmt.Errorf("the table has %q, want %s", got, value)
+			}
+			return nil
+		})
+	}
+	first := l.start(t, args...)
+	first.says("copying")
+	writeAndAwait("1")
+	l.start(t, args...).says("standing by")
+	must(t, first.Process.Kill())
+	writeAndAwait("2")
+}
+
 func TestAStandbyTakesOverFromAPausedCopyAndAKilledOne(t *testing.T) {
 	t.Parallel()
 	l, url := startLab(t), outside.StartPostgres(t).URL

@@ -40,6 +40,15 @@ type bucket struct {
 }
 
 func newBucket(location, endpoint string) (*bucket, error) {
+	return newBucketWith(location, endpoint, "", AmbientKeys())
+}
+
+// OpenBucket is Open for BUCKET/PREFIX, with keys that the caller chooses. An empty region is that of the environment.
+func OpenBucket(location, endpoint, region string, keys *credentials.Credentials) (Store, error) {
+	return newBucketWith(location, endpoint, region, keys)
+}
+
+func newBucketWith(location, endpoint, region string, keys *credentials.Credentials) (*bucket, error) {
 	u, err := url.Parse(cmp.Or(endpoint, "https://s3.amazonaws.com"))
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("the S3 endpoint must look like https://HOST[:PORT]")
@@ -56,8 +65,8 @@ func newBucket(location, endpoint string) (*bucket, error) {
 	}
 	client, err := minio.New(u.Host, &minio.Options{
 		Secure: u.Scheme == "https",
-		Region: os.Getenv("AWS_REGION"),
-		Creds:  keysFrom(&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}),
+		Region: cmp.Or(region, os.Getenv("AWS_REGION")),
+		Creds:  keys,
 	})
 	return &bucket{client, name, prefix, stallTimeout}, err
 }

@@ -6,6 +6,11 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
+// AmbientKeys finds keys where the AWS tools do, once they are first needed.
+func AmbientKeys() *credentials.Credentials {
+	return keysFrom(&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{})
+}
+
 // keysFrom takes S3's keys from the first provider that has some.
 func keysFrom(providers ...credentials.Provider) *credentials.Credentials {
 	return credentials.New(&keyChain{Chain: credentials.Chain{Providers: providers}})

@@ -54,6 +54,12 @@ func Open(location, s3Endpoint string) (_ Store, place string, _ error) {
 	return Directory(location), place, err
 }
 
+// Discard is done with a spooled file. It ignores errors: the file has been synced and linked, or is not wanted.
+func Discard(spooled *os.File) {
+	_ = spooled.Close()
+	_ = os.Remove(spooled.Name())
+}
+
 // Directory returns the Store of a directory, which need not exist yet.
 func Directory(path string) Store { return directory(path) }
 

@@ -54,15 +54,25 @@ type encoder struct {
 type batch struct {
 	changes []client.Change
 	excused []bool // For each change, whether it has been refused before.
+	parsed  []Parsed
 	data    []byte
 	bytes   int // By rowBytes.
 }
 
-func (b *batch) add(c client.Change, excused bool) {
-	start := len(b.data)
-	b.data = append(append(b.data, c.Key...), c.Value...)
-	c.Key, c.Value = b.data[start:start+len(c.Key)], b.data[start+len(c.Key):]
+func (b *batch) add(c client.Change, excused bool, parsed Parsed) {
+	if size := len(c.Key) + len(c.Value) + len(parsed); len(b.data)+size > cap(b.data) {
+		b.data = make([]byte, 0, 2*(cap(b.data)+size)) // The earlier changes keep the memory that they have.
+	}
+	if len(b.changes) == cap(b.changes) {
+		b.changes = slices.Grow(b.changes, len(b.changes))
+	}
+	c.Key, c.Value, b.parsed = b.keep(c.Key), b.keep(c.Value), append(b.parsed, b.keep(parsed))
 	b.changes, b.excused, b.bytes = append(b.changes, c), append(b.excused, excused), b.bytes+rowBytes(c)
+}
+
+func (b *batch) keep(bytes []byte) []byte {
+	b.data = append(b.data, bytes...)
+	return b.data[len(b.data)-len(bytes):]
 }
 
 type group struct {
@@ -90,8 +100,8 @@ func newEncoder(out *os.File, name string, l *layout, s share, refuse func(clien
 }
 
 // add takes a change. One that is excused is not refused, even if it is a misfit.
-func (e *encoder) add(c client.Change, excused bool) error {
-	e.next.add(c, excused)
+func (e *encoder) add(c client.Change, excused bool, parsed Parsed) error {
+	e.next.add(c, excused, parsed)
 	if e.next.bytes < e.groupBytes {
 		return nil
 	}
@@ -108,7 +118,7 @@ func (e *encoder) startGroup() error {
 			return err
 		}
 	}
-	g.batch, e.next = e.next, batch{changes: g.changes[:0], excused: g.excused[:0], data: slices.Grow(g.data[:0], len(e.next.data))}
+	g.batch, e.next = e.next, batch{changes: g.changes[:0], excused: g.excused[:0], parsed: g.parsed[:0], data: slices.Grow(g.data[:0], e.next.bytes)}
 	e.inFlight = append(e.inFlight, g)
 	go func() { g.encoded <- e.encode(g) }()
 	return nil
@@ -119,6 +129,10 @@ func (e *encoder) encode(g group) error {
 	for first := 0; first < len(g.changes); first += rowsPerCall {
 		some := g.changes[first:min(first+rowsPerCall, len(g.changes))]
 		for i := range some {
+			if parsed := g.parsed[first+i]; len(parsed) > 0 {
+				e.layout.refill(&rows[i], &some[i], parsed)
+				continue
+			}
 			e.layout.fill(&rows[i], &some[i])
 			if rows[i].misfit == nil || g.excused[first+i] {
 				continue

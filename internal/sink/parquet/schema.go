@@ -59,6 +59,7 @@ type row struct {
 	*client.Change
 	keyIn, valueIn string // The columns that hold them.
 	typed          []tables.Value
+	carried        []parquet.Value // In place of typed, if the row was filled from a Parsed.
 	misfit         error
 	stray          bool
 }
@@ -94,15 +95,19 @@ func newLayout(t *tables.Table) *layout {
 	return l
 }
 
+func (l *layout) setChange(r *row, c *client.Change) {
+	if r.Change, r.keyIn = c, keyBytesColumn; l.table.Key == tables.Any && utf8.Valid(c.Key) {
+		r.keyIn = keyColumn
+	}
+}
+
 // fill looks into a change, and reuses the memory that r has.
 func (l *layout) fill(r *row, c *client.Change) {
 	t := l.table
-	r.Change, r.keyIn = c, keyBytesColumn
+	r.carried = r.carried[:0]
+	l.setChange(r, c)
 	r.typed, r.misfit = t.Row(r.typed, c.Key, c.Value, c.Delete)
 	r.stray = (r.misfit != nil || c.Delete) && !t.Owns(c.Key)
-	if t.Key == tables.Any && utf8.Valid(c.Key) {
-		r.keyIn = keyColumn
-	}
 	switch {
 	case c.Delete:
 		r.valueIn = ""

@@ -81,7 +81,7 @@ func (f *openFile) add(c client.Change, excused bool) error {
 		f.FirstTS, f.firstKey = c.TS, slices.Clone(c.Key)
 	}
 	f.sum, f.LastTS, f.bytes = f.sum.Plus(c.Sum()), c.TS, f.bytes+rowBytes(c)
-	return f.encoder.add(c, excused)
+	return f.encoder.add(c, excused, nil)
 }
 
 // turnTo makes sure that the table has an open file of the change's hour, with room.
@@ -126,7 +126,7 @@ func (w *writer) finishFile(ctx context.Context, table int) error {
 		return nil
 	}
 	w.open[table] = nil
-	defer discard(f.spooled)
+	defer objects.Discard(f.spooled)
 	if err := f.encoder.finish(); err != nil {
 		return err
 	}
@@ -145,10 +145,10 @@ func (w *writer) finishFile(ctx context.Context, table int) error {
 	}
 	return w.session.Upload(f.bytes, int(f.Count), client.Change{Key: f.firstKey, TS: f.FirstTS}, func() error {
 		err := w.objects.Create(ctx, f.Staged, f.spooled)
-		if errors.Is(err, objects.ErrTooLarge) && !f.rewritten { // A rewritten file must keep all its rows.
-			return sink.TooLarge("the upload limit of the S3 service or its proxy", err)
+		if f.rewritten { // It must keep all its rows.
+			return err
 		}
-		return err
+		return UploadLimit(err)
 	})
 }
 
@@ -297,7 +297,7 @@ func (w *writer) createJSON(ctx context.Context, path string, value any) error {
 	if err != nil {
 		return err
 	}
-	defer discard(spooled)
+	defer objects.Discard(spooled)
 	if err := json.NewEncoder(spooled).Encode(value); err != nil {
 		return err
 	}
@@ -308,13 +308,15 @@ func (w *writer) Close() {
 	for _, f := range w.open {
 		if f != nil {
 			f.encoder.abandon()
-			discard(f.spooled)
+			objects.Discard(f.spooled)
 		}
 	}
 }
 
-// discard ignores errors: the file has been synced and linked, or is not wanted.
-func discard(spooled *os.File) {
-	_ = spooled.Close()
-	_ = os.Remove(spooled.Name())
+// UploadLimit marks the error of an upload that was too large, so that the sink makes smaller files.
+func UploadLimit(err error) error {
+	if errors.Is(err, objects.ErrTooLarge) {
+		return sink.TooLarge("the upload limit of the S3 service or its proxy", err)
+	}
+	return err
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"strconv"
 	"strings"
 
@@ -42,10 +41,11 @@ type batch struct {
 	Checksum uint64 `json:"checksum,string"`
 }
 
-func (o outbox) commits() string { return o.slot + "/commits/" }
-func (o outbox) batches() string { return o.slot + "/batches/" }
+func (o outbox) commits() objects.Sequence {
+	return objects.Sequence{Store: o.objects, Directory: o.slot + "/commits/"}
+}
 
-func (o outbox) commitPath(number uint64) string { return fmt.Sprintf("%s%020d", o.commits(), number) }
+func (o outbox) batches() string { return o.slot + "/batches/" }
 
 // numberOf returns the commit that a file belongs to, or 0 if it is not ours.
 func numberOf(name string) uint64 {
@@ -56,33 +56,16 @@ func numberOf(name string) uint64 {
 	return 0
 }
 
-func (o outbox) highest(ctx context.Context) (number uint64, err error) {
-	names, err := o.objects.List(ctx, o.commits(), "")
-	for _, name := range names {
-		number = max(number, numberOf(name))
-	}
-	return number, err
-}
-
 // last returns the zero commit if there is none.
 func (o outbox) last(ctx context.Context) (c commit, _ error) {
-	for previous := uint64(0); ; {
-		number, err := o.highest(ctx)
-		if err != nil || number == 0 {
-			return c, err
-		}
-		data, err := o.objects.Read(ctx, o.commitPath(number))
-		if errors.Is(err, fs.ErrNotExist) && number > previous { // Its owner has gone on.
-			previous = number
-			continue
-		} else if err != nil {
-			return c, err
-		}
-		if json.Unmarshal(data, &c) != nil || c.Number != number || c.Progress.Version == 0 {
-			return commit{}, damaged(o.commitPath(number))
-		}
-		return c, nil
+	number, data, err := o.commits().Last(ctx, 0)
+	if err != nil || number == 0 {
+		return c, err
 	}
+	if json.Unmarshal(data, &c) != nil || c.Number != number || c.Progress.Version == 0 {
+		return commit{}, damaged(o.commits().Path(number))
+	}
+	return c, nil
 }
 
 func damaged(path string) error {
@@ -110,7 +93,7 @@ func (o outbox) decide(ctx context.Context, c commit) error {
 		return err
 	}
 	expect := func(number uint64) error {
-		highest, err := o.highest(ctx)
+		highest, err := o.commits().Highest(ctx, 0)
 		if err == nil && highest != number {
 			err = fmt.Errorf("the outbox is at commit %d, and this copy at %d", highest, number)
 		}
@@ -119,7 +102,7 @@ func (o outbox) decide(ctx context.Context, c commit) error {
 	if err := expect(c.Number - 1); err != nil { // An outbox that has been emptied or set back must be noticed too.
 		return err
 	}
-	if err := o.objects.Write(ctx, o.commitPath(c.Number), data); err != nil {
+	if err := o.objects.Write(ctx, o.commits().Path(c.Number), data); err != nil {
 		return err
 	}
 	return expect(c.Number)
@@ -127,7 +110,7 @@ func (o outbox) decide(ctx context.Context, c commit) error {
 
 // prune removes all that belongs to the commits before one.
 func (o outbox) prune(ctx context.Context, number uint64) (err error) {
-	for _, directory := range []string{o.commits(), o.batches()} {
+	for _, directory := range []string{o.commits().Directory, o.batches()} {
 		names, listErr := o.objects.List(ctx, directory, "")
 		for _, name := range names {
 			if n := numberOf(name); 0 < n && n < number {

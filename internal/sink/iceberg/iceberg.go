@@ -1,0 +1,174 @@
+// Package iceberg keeps Iceberg tables equal to the store, through a REST catalog.
+//
+// Each partition of the sink keeps its share of a table as a few sorted runs, like a log-structured
+// merge tree. A commit adds one run, with equality deletes for its keys, and the sink merges runs in the background.
+//
+// The catalog decides nothing. A commit stores its files, and then creates the next record of a log in the
+// location of the table NAME_progress, only if that is absent. A record has the progress and the runs of every partition. It is
+// then published, as one snapshot of each table. A snapshot lists all that its table has, so any copy may publish any record, and a later one mends a lost one.
+//
+//	NAME_progress/data/00000000000000000007.parquet
+//	TABLE/data/RUN-N.parquet
+//	TABLE/metadata/RUN-m0.avro for its data files, and RUN-m1.avro for its delete files
+//	TABLE/metadata/snap-SNAPSHOT-1-UUID.avro
+package iceberg
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/rangefeed/rangefeed/internal/objects"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// The defaults of a Config.
+const (
+	DefaultRetain       = time.Hour
+	DefaultMaxSnapshots = 100
+)
+
+// Config says where to write, and how to log in.
+type Config struct {
+	Catalog   string // The URL before /v1.
+	Warehouse string
+	Prefix    string // Of the catalog's paths, if the catalog does not give one.
+	Namespace string // With dots between its levels.
+
+	Token string
+	// Credential is ID:SECRET, which gets a token for Scope from TokenURL.
+	Credential, TokenURL, Scope string
+	// SigV4 is the AWS service to sign the catalog's requests for.
+	SigV4     string
+	Transport http.RoundTripper // Nil for the default.
+
+	S3Endpoint string // In place of the one that the catalog gives, or Amazon's.
+
+	// Retain is how long a snapshot and its files are kept after it has been replaced.
+	// A table lists at most MaxSnapshots, but keeps the files of the others as long, for the queries that are reading them.
+	Retain       time.Duration
+	MaxSnapshots int
+
+	Tables *tables.Set
+}
+
+type limits struct {
+	bufferBytes, fileBytes int // Before compression.
+	// Merges of more stored bytes than this queue apart from the others, so that they hold up no short one.
+	longMergeBytes int64
+}
+
+// A Destination is a namespace in a catalog.
+type Destination struct {
+	cfg    Config
+	keys   *credentials.Credentials
+	limits limits
+	// worked says that the catalog has taken a commit from this process, and so the settings are right.
+	worked atomic.Bool
+}
+
+const progressSuffix = "_progress"
+
+var validTable, validNamespace = regexp.MustCompile(`^[a-z0-9_]+$`), regexp.MustCompile(`^[\w-]+(\.[\w-]+)*$`)
+
+// New checks cfg. It does not connect.
+func New(cfg Config) (*Destination, error) {
+	switch u, err := url.Parse(cfg.Catalog); {
+	case err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || u.RawQuery != "":
+		return nil, errors.New("--catalog must look like https://HOST[:PORT][/PATH]")
+	case !validNamespace.MatchString(cfg.Namespace):
+		return nil, fmt.Errorf("the namespace %q must be letters, digits, dashes or underscores, with dots between its levels", cfg.Namespace)
+	case cfg.Credential != "" && !strings.Contains(cfg.Credential, ":"):
+		return nil, errors.New("--catalog-credential must look like ID:SECRET")
+	case cfg.SigV4 != "" && os.Getenv("AWS_REGION") == "":
+		return nil, errors.New("--catalog-sigv4 needs the catalog's region in AWS_REGION")
+	case cfg.Retain <= 0:
+		return nil, errors.New("--retain must be above zero, and longer than any query")
+	case cfg.MaxSnapshots < 2:
+		return nil, errors.New("--max-snapshots must be at least 2")
+	}
+	d := &Destination{cfg: cfg, keys: objects.AmbientKeys(), limits: limits{bufferBytes: 64 << 20, fileBytes: 512 << 20, longMergeBytes: 256 << 20}}
+	for _, t := range cfg.Tables.Tables {
+		if !validTable.MatchString(catalogName(t.Name)) {
+			return nil, fmt.Errorf("the table's name %q must be letters, digits, dashes or underscores; its namespace goes in --namespace", t.Name)
+		}
+	}
+	_, err := objects.OpenBucket("any", cfg.S3Endpoint, "", d.keys)
+	return d, err
+}
+
+// catalogName spells a table's name as every catalog and engine takes it.
+func catalogName(name string) string { return strings.ToLower(strings.ReplaceAll(name, "-", "_")) }
+
+// Needs implements sink.Destination.
+func (d *Destination) Needs() sink.Needs {
+	schema := sink.SchemaOf(d.cfg.Tables, func(t *tables.Table) string { return catalogName(t.Name) })
+	return sink.Needs{Tables: d.cfg.Tables, Schema: schema, KeepsRefused: true}
+}
+
+// Open implements sink.Destination. It creates nothing, which is left to the first commit.
+func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
+	w := &writer{Destination: d, session: s}
+	w.life, w.end = context.WithCancel(context.WithoutCancel(ctx))
+	if err := w.open(ctx); err != nil {
+		w.Close()
+		return nil, sink.Progress{}, d.judge(err)
+	}
+	return w, w.own().Progress, nil
+}
+
+func (w *writer) open(ctx context.Context) (err error) {
+	for _, t := range w.cfg.Tables.Tables {
+		if catalogName(t.Name) == w.progressName() {
+			return sink.Fatal(fmt.Errorf("the sink keeps its progress in the table %s; give the sink or that table another name", t.Name))
+		}
+		w.tables = append(w.tables, newTable(t))
+	}
+	if w.catalog, err = connect(ctx, w.cfg, w.keys); err != nil {
+		return err
+	}
+	t, err := w.catalog.load(ctx, w.progressName())
+	if err == nil && t != nil {
+		if err = w.openLog(t); err == nil {
+			w.last, err = w.readLast(ctx)
+		}
+		if shown := t.current().commit(); err == nil && shown > w.last.Number {
+			err = w.progress.damaged(w.log.Path(shown), os.ErrNotExist)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := w.session.Admit(w.own().Progress); err != nil {
+		return err
+	}
+	// Even if the sink can go no further, readers then have all that it has committed.
+	if err := w.catchUp(ctx); err != nil {
+		return err
+	}
+	if w.progress != nil { // That has taken long enough for a running copy to go on.
+		if w.last, err = w.readLast(ctx); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(w.session.Admit(w.own().Progress), w.checkSiblings())
+}
+
+// judge makes a refusal fatal unless the catalog has worked, since a flag is then probably wrong.
+func (d *Destination) judge(err error) error {
+	if !d.worked.Load() && hasStatus(err, http.StatusOK, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed) {
+		return sink.Fatal(err)
+	}
+	return err
+}
