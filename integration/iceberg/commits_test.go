@@ -70,7 +70,7 @@ func (d *driver) totals() string {
 	return fmt.Sprint(count, sum)
 }
 
-var manyCommits = flag.Int("commits", 300, "how many commits Spark reads a table after; each costs SeaweedFS a tenth of a second")
+var manyCommits = flag.Int("commits", 110, "how many commits Spark reads a table after; each costs SeaweedFS a tenth of a second")
 
 func afterManyCommits(t *testing.T, s site) {
 	d := drive(t, s.Iceberg, "many", 200_000)

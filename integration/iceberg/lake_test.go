@@ -59,6 +59,7 @@ func startLake(t testing.TB) *lake {
 	l := &lake{Iceberg: outside.StartIceberg(t), log: filepath.Join(t.TempDir(), "log")}
 	cmd := exec.Command(outside.Fetched("engines", "bin", "python"), outside.Root("integration", "python", "spark_iceberg.py"),
 		outside.Fetched("iceberg", "jars"), l.Catalog, outside.TableBucket, l.S3)
+	cmd.Args = append(cmd.Args, outside.ShortLivedJVM...)
 	log, logErr := os.Create(l.log)
 	in, inErr := cmd.StdinPipe()
 	out, err := cmd.StdoutPipe()

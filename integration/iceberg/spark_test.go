@@ -7,20 +7,15 @@ import (
 	"testing"
 )
 
+// The stories run in turn. A sink that ends amid a request makes SeaweedFS fail other clients' requests too, and the first story has no retries.
 func TestSpark(t *testing.T) {
 	s := startSite(t)
-	for name, story := range map[string]func(*testing.T, site){
-		"ReadsEveryTypeThroughUpdatesAndDeletes":      everyType,
-		"SeesAnEditOnceAllPartitionsHaveMadeIt":       edits,
-		"FindsDeadLettersAndNothingThatIsWithheld":    lettersAndMasks,
-		"ReadsFewFilesAfterManyCommits":               afterManyCommits,
-		"CannotMakeTheTableDifferFromTheStoreForLong": otherWriter,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			story(t, s)
-		})
-	}
+	run := func(name string, story func(*testing.T, site)) { t.Run(name, func(t *testing.T) { story(t, s) }) }
+	run("ReadsFewFilesAfterManyCommits", afterManyCommits)
+	run("ReadsEveryTypeThroughUpdatesAndDeletes", everyType)
+	run("SeesAnEditOnceAllPartitionsHaveMadeIt", edits)
+	run("FindsDeadLettersAndNothingThatIsWithheld", lettersAndMasks)
+	run("CannotMakeTheTableDifferFromTheStoreForLong", otherWriter)
 }
 
 func everyType(t *testing.T, s site) {
@@ -74,21 +69,22 @@ func lettersAndMasks(t *testing.T, s site) {
 	file := func(columns string) string {
 		return `m: {pattern: "m/{id}", omit: [value.phone], mask: {value.card: stars}, where: 'value.status != "draft"', columns: {` + columns + `}}`
 	}
+	const secret = "--mask-key=a secret of sixteen bytes or more"
 	const letters = "SELECT get_json_object(dead_letters, '$[*].key') FROM masks.masks_progress"
 	narrow, wide := file(`n: "decimal(4,0)"`), file(`n: "decimal(5,1)", status: bigint`)
 	s.commit(t, map[string]string{"m/1": `{"n":1,"phone":"555","card":"4111"}`, "m/2": `{"n":2}`, "m/4": `{"status":"x"}`})
-	s.sink(t, "masks", narrow, "")
+	s.sink(t, "masks", narrow, "", secret)
 	s.commit(t, map[string]string{"m/2": `{"status":"draft"}`, "m/3": `{"n":0.5,"phone":"555"}`})
-	s.sink(t, "masks", narrow, `refuses key "m/3"`)
+	s.sink(t, "masks", narrow, `refuses key "m/3"`, secret)
 	s.commit(t, map[string]string{"m/3/child": `{}`})
-	s.sink(t, "masks", narrow, "", "--dead-letter")
+	s.sink(t, "masks", narrow, "", "--dead-letter", secret)
 	same(t, s.spark(t, "SELECT key, n, value, misfit IS NOT NULL FROM masks.m ORDER BY 1"),
 		`m/1|1|{"n":1,"card":"****"}|False`, `m/3|None|{"n":0.5}|True`, `m/4|None|{"status":"x"}|False`)
 	same(t, s.spark(t, letters), `["m/3","m/3/child"]`)
 
-	s.sink(t, "masks", wide, `refuses key "m/4"`)
-	s.sink(t, "masks", narrow, "") // The edit has changed nothing.
-	s.sink(t, "masks", wide+`, children: {pattern: "m/{id}/child"}`, "", "--dead-letter")
+	s.sink(t, "masks", wide, `refuses key "m/4"`, secret)
+	s.sink(t, "masks", narrow, "", secret) // The edit has changed nothing.
+	s.sink(t, "masks", wide+`, children: {pattern: "m/{id}/child"}`, "", "--dead-letter", secret)
 	same(t, s.spark(t, "SELECT key, n, misfit IS NOT NULL FROM masks.m UNION ALL SELECT key, NULL, false FROM masks.children ORDER BY 1"),
 		"m/1|1.0|False", "m/3|0.5|False", "m/3/child|None|False", "m/4|None|True")
 	same(t, s.spark(t, letters), `"m/4"`)

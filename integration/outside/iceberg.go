@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -43,7 +44,18 @@ func (c *Iceberg) Call(path, body string, answer any) error {
 	return c.call(c.Catalog+"/v1/"+TableBucket+"/namespaces"+path, "", body, answer)
 }
 
+var errServer = errors.New("the catalog has failed")
+
+// call tries again after a server's error. When one client hangs up, SeaweedFS fails the requests that others have under way.
 func (c *Iceberg) call(url, target, body string, answer any) error {
+	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if err := c.callOnce(url, target, body, answer); !errors.Is(err, errServer) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (c *Iceberg) callOnce(url, target, body string, answer any) error {
 	r, err := http.NewRequest(http.MethodGet, url, strings.NewReader(body))
 	if err != nil {
 		return err
@@ -66,7 +78,11 @@ func (c *Iceberg) call(url, target, body string, answer any) error {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("%s: %s: %s", url, response.Status, text)
+		err = fmt.Errorf("%s: %s: %s", url, response.Status, text)
+		if response.StatusCode >= http.StatusInternalServerError {
+			err = errors.Join(errServer, err)
+		}
+		return err
 	}
 	return json.NewDecoder(response.Body).Decode(answer)
 }

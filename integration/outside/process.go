@@ -112,16 +112,16 @@ func address(t testing.TB) (addr, port string) {
 	return addr, addr[strings.LastIndex(addr, ":")+1:]
 }
 
-// shortLived suits a test's JVM, which ends before the optimizing compiler and a collector with
+// ShortLivedJVM suits a test's JVM, which ends before the optimizing compiler and a collector with
 // many threads have repaid the CPU that they take. A benchmark's JVM keeps both.
-var shortLived = []string{"-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m", "-XX:+UseSerialGC", "-XX:MetaspaceSize=256m", "-Xmn128m"}
+var ShortLivedJVM = []string{"-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m", "-XX:+UseSerialGC", "-XX:MetaspaceSize=256m", "-Xmn128m"}
 
 // Java returns a command that runs a class among one of the fetched sets of jars.
 func Java(jars string, args ...string) *exec.Cmd {
 	classpath := Fetched(jars) + ":" + Fetched(jars, "*")
 	options := []string{"-Xmx2g", "-cp", classpath}
 	if flag.Lookup("test.bench").Value.String() == "" {
-		options = append(options, shortLived...)
+		options = append(options, ShortLivedJVM...)
 	}
 	return exec.Command("java", append(options, args...)...)
 }

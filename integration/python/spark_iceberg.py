@@ -7,10 +7,10 @@ import sys
 
 from pyspark.sql import SparkSession
 
-jars, catalog, prefix, s3 = sys.argv[1:]
+jars, catalog, prefix, s3, *java_options = sys.argv[1:]
 settings: dict[str, str] = {
     "spark.driver.extraClassPath": ":".join(glob.glob(f"{jars}/*.jar")),
-    "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1",
+    "spark.driver.extraJavaOptions": " ".join(java_options),
     "spark.driver.host": "127.0.0.1",
     "spark.ui.enabled": "false",
     "spark.sql.shuffle.partitions": "1",

@@ -3,6 +3,7 @@
 package sinks
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -21,7 +22,11 @@ func TestAStandbyTakesOverAnIcebergTable(t *testing.T) {
 	args := append(lake.Flags("freight"), "--table=loads", "--interval=100ms", "--standby")
 	writeAndAwait := func(value string) {
 		l.commit(t, "load/1", value)
+		committed := l.now(t)
 		eventually(t, func() error {
+			if c, err := l.feed.Consumer(t.Context(), "loads"); err != nil || c.TS < committed {
+				return cmp.Or(err, fmt.Errorf("the sink has yet to reach %s", committed))
+			}
 			if got := lake.ClickHouse(t, "freight", "loads", "SELECT value FROM t"); len(got) != 1 || got[0] != value {
 				return fmt.Errorf("the table has %q, want %s", got, value)
 			}

@@ -67,6 +67,8 @@ type limits struct {
 	bufferBytes, fileBytes int // Before compression.
 	// Merges of more stored bytes than this queue apart from the others, so that they hold up no short one.
 	longMergeBytes int64
+	// lastSweep is how long a connection that ends lets its sweep go on, so that a sink that runs only briefly sweeps too.
+	lastSweep time.Duration
 }
 
 // A Destination is a namespace in a catalog.
@@ -98,7 +100,7 @@ func New(cfg Config) (*Destination, error) {
 	case cfg.MaxSnapshots < 2:
 		return nil, errors.New("--max-snapshots must be at least 2")
 	}
-	d := &Destination{cfg: cfg, keys: objects.AmbientKeys(), limits: limits{bufferBytes: 64 << 20, fileBytes: 512 << 20, longMergeBytes: 256 << 20}}
+	d := &Destination{cfg: cfg, keys: objects.AmbientKeys(), limits: limits{bufferBytes: 64 << 20, fileBytes: 512 << 20, longMergeBytes: 256 << 20, lastSweep: 5 * time.Second}}
 	for _, t := range cfg.Tables.Tables {
 		if !validTable.MatchString(catalogName(t.Name)) {
 			return nil, fmt.Errorf("the table's name %q must be letters, digits, dashes or underscores; its namespace goes in --namespace", t.Name)

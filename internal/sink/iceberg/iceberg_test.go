@@ -50,6 +50,7 @@ type hand struct {
 func (c *fakeCatalog) hand(t *testing.T, index, of uint32) *hand {
 	d, err := New(Config{Catalog: c.url, Namespace: "a.b", Retain: time.Hour, MaxSnapshots: 5, Tables: tables.Default("kv")})
 	must(t, err)
+	d.limits.lastSweep = time.Hour
 	h := &hand{t: t, d: d, session: sink.Session{
 		Name: "test", Partition: client.Partition{Index: index, Of: of},
 		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(uint32, sink.Progress) error { return nil },
@@ -147,7 +148,7 @@ func TestEverySnapshotIsTheStateAtItsCheckpoints(t *testing.T) {
 	var feeds [2][commits + 1][]client.Change
 	for p := range hands {
 		hands[p] = c.hand(t, uint32(p), 2)
-		hands[p].d.limits, hands[p].d.cfg.Retain = limits{bufferBytes: 300, fileBytes: 8000, longMergeBytes: 20_000}, 20*time.Millisecond
+		hands[p].d.limits, hands[p].d.cfg.Retain = limits{bufferBytes: 300, fileBytes: 8000, longMergeBytes: 20_000, lastSweep: time.Hour}, 20*time.Millisecond
 		must(t, hands[p].open())
 		for ts := 1; ts <= commits; ts++ {
 			for range 400/(ts*ts) + random.IntN(1+random.IntN(40)) {

@@ -17,8 +17,6 @@ const (
 	sweepsPerRetain = 2
 	// keptMetadataFiles is Iceberg's default for a table's earlier metadata files. Not every catalog removes the others.
 	keptMetadataFiles = 100
-	// lastSweepTimeout is how long a connection that ends lets its sweep go on, so that a sink that runs only briefly sweeps too.
-	lastSweepTimeout = 5 * time.Second
 )
 
 var metadataFile = regexp.MustCompile(`^v?(\d+)[-.].*metadata\.json$`)
@@ -63,7 +61,7 @@ func (w *writer) sweepIfDue() {
 
 // finishSweep waits for one that is under way.
 func (w *writer) finishSweep() {
-	defer time.AfterFunc(lastSweepTimeout, w.end).Stop()
+	defer time.AfterFunc(w.limits.lastSweep, w.end).Stop()
 	w.sweeping.Lock()
 	defer w.sweeping.Unlock()
 }
