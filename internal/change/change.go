@@ -153,7 +153,15 @@ type Partition struct {
 
 // Contains reports whether key is in the partition.
 func (p Partition) Contains(key []byte) bool {
-	return p.Of <= 1 || xxhash.Sum64(key)%uint64(p.Of) == uint64(p.Index)
+	return p.Of <= 1 || PartitionOf(key, p.Of) == p.Index
+}
+
+// PartitionOf returns the index of key's partition, of so many.
+func PartitionOf(key []byte, of uint32) uint32 {
+	if of <= 1 {
+		return 0
+	}
+	return uint32(xxhash.Sum64(key) % uint64(of))
 }
 
 // ParsePartition reads "I/N".

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/txnkv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 	"golang.org/x/sync/errgroup"
@@ -86,8 +87,13 @@ func writeOldRows(ctx context.Context, target Target, cfg Config, progress io.Wr
 	g.SetLimit(fillers)
 	for i := 0; i < len(commits) && ctx.Err() == nil; i++ {
 		g.Go(func() (err error) {
-			commits[i], err = commitOldRows(ctx, db, i, ranges[i%len(ranges)], len(ranges), cfg.Old)
-			return err
+			for {
+				// On a busy machine, a transaction may outlast its locks and be rolled back.
+				commits[i], err = commitOldRows(ctx, db, i, ranges[i%len(ranges)], len(ranges), cfg.Old)
+				if _, refused := errors.AsType[*tikverr.ErrRetryable](err); !refused && !tikverr.IsErrWriteConflict(err) {
+					return err
+				}
+			}
 		})
 	}
 	err = g.Wait()

@@ -3,14 +3,15 @@
 // It reads a range only up to the timestamp that it is resolved to, where every
 // replica and every later moment agree. Each call is one step under the store's
 // scan budget, checks the horizon against its own snapshot, and says exactly
-// what it left out. Nothing is kept between calls.
+// what it left out. All that is kept between calls is rows that were read for
+// the partitions of a snapshot, which [scan.Convoys] bounds.
 package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/scan"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -34,8 +36,6 @@ const (
 	// maxLanes is how many ranges a call reads at once. An old change takes a read of the disk
 	// to itself, and one read after another is no faster than a large store is written.
 	maxLanes = 8
-	// An answer that has reached growAtOnceBytes gets room for its whole allowance. Growing by steps costs twice as much as the read.
-	growAtOnceBytes = 16 << 10
 )
 
 // Ranges is the store as its loop sees it. *publisher.Core is one.
@@ -61,6 +61,7 @@ type Server struct {
 	do     func(func())
 	// lookups holds a token for each lookup of recent changes that is running.
 	lookups chan struct{}
+	convoys scan.Convoys
 }
 
 // NewServer returns a Server that uses ranges only inside do, which must run its
@@ -119,13 +120,23 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 		return nil, status.Errorf(codes.InvalidArgument, "unknown kind of read %d", kind)
 	}
 	r := &read{budget: s.cfg.Budget, req: req, resp: &pb.HistoryResponse{}, from: timestamp.TS(req.GetFrom()), until: timestamp.TS(req.GetUntil())}
-	if r.rowsAt = r.until; kind == pb.HistoryRequest_KIND_UNCHANGED_ROWS {
-		r.rowsAt = r.from
-	}
+	admit := s.cfg.Budget.Gentle
 	if r.rows() {
-		r.from = r.until
+		want := scan.Want{Partition: r.partition(), AsOf: mvcc.AsOf{TS: r.until, WrittenBy: r.until}, Allowance: r.allowance()}
+		if kind == pb.HistoryRequest_KIND_UNCHANGED_ROWS {
+			want.WrittenBy = r.from
+		}
+		var start []byte
+		if parts := req.GetParts(); len(parts) > 0 {
+			start = parts[0].GetStart()
+		}
+		r.from, r.leg = r.until, s.convoys.Join(ctx, want, start)
+		defer r.leg.End()
+		if r.leg.Ready() {
+			admit = atOnce
+		}
 	}
-	if err := s.step(ctx, req.GetTarget(), s.cfg.Budget.Gentle, func() { r.plan(s.ranges) }, r.run); err != nil {
+	if err := s.step(ctx, req.GetTarget(), admit, func() { r.plan(s.ranges) }, r.run); err != nil {
 		return nil, err
 	}
 	if limit := int(req.GetWithholdAbove()); limit > 0 && len(r.resp.Changes) > limit {
@@ -134,14 +145,21 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 	return r.resp, nil
 }
 
+// atOnce admits a step that will not read the disk.
+func atOnce(_ context.Context, step func()) error {
+	step()
+	return nil
+}
+
 // A read is one call of Read.
 type read struct {
 	budget      *scan.Budget
 	req         *pb.HistoryRequest
 	resp        *pb.HistoryResponse
 	from, until timestamp.TS
-	rowsAt      timestamp.TS
-	ready       []scan.Part // Led, resolved, and not known to be empty.
+	leg         *scan.Leg    // Of a read of rows.
+	ready       []scan.Part  // Led, resolved, and not known to be empty.
+	resolved    timestamp.TS // Of the first of those.
 	beyond      []*pb.HistoryPart
 }
 
@@ -158,7 +176,9 @@ func (r *read) plan(ranges Ranges) {
 				if led.Resolved < r.until {
 					r.resp.Unresolved = append(r.resp.Unresolved, encode(part))
 				} else if led.LastWrite > r.from || r.rows() {
-					r.ready = append(r.ready, part)
+					if r.ready = append(r.ready, part); len(r.ready) == 1 {
+						r.resolved = led.Resolved
+					}
 				}
 				finished = bytes.Equal(part.Span.End, rest.Span.End)
 				rest = scan.Part{Span: span.Span{Start: part.Span.End, End: rest.Span.End}}
@@ -183,16 +203,12 @@ func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 		r.resp = &pb.HistoryResponse{Horizon: uint64(horizon)}
 		return nil
 	}
-	allowance := maxCallBytes
-	if asked := int(r.req.GetMaxBytes()); asked > 0 {
-		allowance = min(asked, maxCallBytes)
+	if r.rows() {
+		return r.readRows(view, horizon)
 	}
+	allowance, lanes := r.allowance(), min(len(r.ready), maxLanes)
 	if r.sums() {
 		allowance *= sumCallFactor
-	}
-	lanes := min(len(r.ready), maxLanes)
-	if r.rows() {
-		lanes = 1 // Rows are wanted in order, with no gap.
 	}
 	outcomes := make([]outcome, len(r.ready))
 	for i, part := range r.ready {
@@ -200,7 +216,7 @@ func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 	}
 	var taken atomic.Int64
 	r.budget.Together(lanes, func() {
-		step := scan.Step{Reader: view, Partition: change.Partition{Index: r.req.GetPartition(), Of: r.req.GetPartitions()}, Allowance: max(allowance/lanes, 1)}
+		step := scan.Step{Reader: view, Partition: r.partition(), Allowance: max(allowance/lanes, 1)}
 		for step.Allowance > 0 {
 			i := int(taken.Add(1)) - 1
 			if i >= len(r.ready) {
@@ -230,6 +246,35 @@ func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 	return nil
 }
 
+// readRows reads one range after another, since rows are wanted in order, with no gap.
+func (r *read) readRows(view engine.Reader, horizon timestamp.TS) error {
+	for _, part := range r.ready {
+		rows, rest, done, err := r.leg.Read(view, part.Span, horizon, r.resolved)
+		if err != nil {
+			return err
+		}
+		if len(r.resp.Changes) > 0 {
+			rows = append(r.resp.Changes, rows...)
+		}
+		if r.resp.Changes = rows; !done {
+			r.resp.Unread = append(r.resp.Unread, encode(scan.Part{Span: rest}))
+		}
+	}
+	r.resp.Unread = append(r.resp.Unread, r.beyond...)
+	return nil
+}
+
+func (r *read) partition() change.Partition {
+	if r.req.GetPartitions() <= 1 {
+		return change.Partition{}
+	}
+	return change.Partition{Index: r.req.GetPartition(), Of: r.req.GetPartitions()}
+}
+
+func (r *read) allowance() int {
+	return min(cmp.Or(int(r.req.GetMaxBytes()), maxCallBytes), maxCallBytes)
+}
+
 func (r *read) rows() bool {
 	return r.req.GetKind() == pb.HistoryRequest_KIND_ROWS || r.req.GetKind() == pb.HistoryRequest_KIND_UNCHANGED_ROWS
 }
@@ -248,12 +293,7 @@ type outcome struct {
 }
 
 func (r *read) readPart(step *scan.Step, part scan.Part) (o outcome) {
-	visit := func(c change.Change) {
-		if len(o.changes) >= growAtOnceBytes {
-			o.changes = slices.Grow(o.changes, max(step.Allowance, 0))
-		}
-		o.changes = o.changes.Append(c)
-	}
+	visit := func(c change.Change) { o.changes = scan.Append(o.changes, c, step.Allowance) }
 	if r.sums() {
 		var scratch change.Block
 		visit = func(c change.Change) {
@@ -262,11 +302,7 @@ func (r *read) readPart(step *scan.Step, part scan.Part) (o outcome) {
 			o.sum.Add(record)
 		}
 	}
-	if r.rows() {
-		o.rest, o.done, o.err = step.Rows(part.Span, r.rowsAt, r.until, visit)
-	} else {
-		o.rest, o.done, o.err = step.Changes(part, r.from, r.until, visit)
-	}
+	o.rest, o.done, o.err = step.Changes(part, r.from, r.until, visit)
 	return o
 }
 

@@ -12,20 +12,22 @@ import (
 // Rows visits the keys of sp that have a value as of ts, in order, for as long
 // as visit returns true. The key and value last for the call only.
 func Rows(r engine.Reader, sp span.Span, ts timestamp.TS, visit func(key, value []byte) bool) error {
-	return SelectRows(r, sp, ts, ts, func([]byte) (bool, bool) { return true, true }, visit)
+	return SelectRows(r, sp, func([]byte) (AsOf, bool) { return AsOf{ts, ts}, true }, visit)
 }
 
-// SelectRows is Rows, without the values that were written after writtenBy. Before it reads any value of a key,
-// live or not, it asks choose whether that key is wanted, and whether to go on at all.
-func SelectRows(r engine.Reader, sp span.Span, writtenBy, ts timestamp.TS,
-	choose func(key []byte) (wanted, more bool), visit func(key, value []byte) bool) error {
+// AsOf selects a key's value as of TS, unless that was written after WrittenBy. The zero AsOf selects none.
+type AsOf struct{ TS, WrittenBy timestamp.TS }
+
+// SelectRows is Rows, but before it reads any value of a key, live or not, it asks
+// choose which one is wanted, and whether to go on at all. It visits a key before it asks about the next.
+func SelectRows(r engine.Reader, sp span.Span, choose func(key []byte) (wanted AsOf, more bool), visit func(key, value []byte) bool) error {
 	if sp.Empty() {
 		return nil
 	}
 	it := r.Iter(Bounds(engine.VersionPrefix, sp))
 	var key []byte
 	var err error
-	value, wanted, live, steps := []byte{}, false, false, 0
+	value, wanted, live, steps := []byte{}, AsOf{}, false, 0
 	for ok := it.First(); ok && err == nil; {
 		var v Version
 		if v, err = decodeKey(it.Key()); err != nil {
@@ -41,17 +43,17 @@ func SelectRows(r engine.Reader, sp span.Span, writtenBy, ts timestamp.TS,
 			}
 		}
 		if steps++; steps > maxStepsBeforeSeek {
-			if wanted {
-				v, err = latest(it, key, ts, value[:0])
-				if live = v.Kind == Put && v.TS <= writtenBy; live {
+			if wanted.TS != 0 {
+				v, err = latest(it, key, wanted.TS, value[:0])
+				if live = v.Kind == Put && v.TS <= wanted.WrittenBy; live {
 					value = v.Value
 				}
 			}
 			ok = it.SeekGE(above(key, timestamp.Max))
 			continue
 		}
-		if wanted && v.TS <= ts {
-			if live = v.Kind == Put && v.TS <= writtenBy; live {
+		if v.TS <= wanted.TS {
+			if live = v.Kind == Put && v.TS <= wanted.WrittenBy; live {
 				value = append(value[:0], it.Value()...)
 			}
 		}

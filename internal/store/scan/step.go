@@ -89,29 +89,6 @@ func (s *Step) Changes(p Part, from, until timestamp.TS, visit func(change.Chang
 	return rest, done, err
 }
 
-// Rows visits the keys of sp that have a value as of ts which was written at or before at. It visits them in
-// order, as puts at that timestamp. It reports whether it reached the end, and if not, the rest.
-func (s *Step) Rows(sp span.Span, at, ts timestamp.TS, visit func(change.Change)) (rest Part, done bool, err error) {
-	if s.Allowance <= 0 {
-		return Part{Span: sp}, false, nil
-	}
-	done = true
-	choose := func(key []byte) (wanted, more bool) {
-		if s.Allowance <= 0 {
-			rest, done = Part{Span: span.Span{Start: bytes.Clone(key), End: sp.End}}, false
-			return false, false
-		}
-		s.Allowance -= (versionBytes + len(key)) / skipDiscount
-		return s.Partition.Contains(key), true
-	}
-	err = mvcc.SelectRows(s.Reader, sp, at, ts, choose, func(key, value []byte) bool {
-		visit(change.Change{TS: at, Key: key, Value: value})
-		s.Allowance -= versionBytes + len(key) + len(value)
-		return true
-	})
-	return rest, done, err
-}
-
 // A Range is what a reader must know of a led range, at the moment of a snapshot.
 type Range struct {
 	Span span.Span
