@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -204,7 +205,14 @@ func (st *stage) sweepOldRows(ctx context.Context, target Target) error {
 	return ctx.Err()
 }
 
+// collect keeps raising the horizon. A long window is also reported in parts, to show whether the figures stay level.
 func (st *stage) collect(ctx context.Context) (err error) {
+	const partMinutes = 5
+	w := st.window("collecting")
+	for m := 0; w.To-w.From >= 2*60*partMinutes && w.From+60*m < w.To; m += partMinutes {
+		part := result.Window{Name: fmt.Sprintf("from minute %d", m), From: w.From + 60*m, To: min(w.From+60*(m+partMinutes), w.To)}
+		st.record(func(p *result.Part) { p.Windows = append(p.Windows, part) })
+	}
 	every(ctx, collectInterval, func(int) {
 		if reached := timestamp.TS(st.checkpoint.Load()); reached != 0 && err == nil {
 			_, err = st.admin.ForceGC(ctx, reached.Add(-agedRetention))
