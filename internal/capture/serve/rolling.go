@@ -8,14 +8,10 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/backfill"
-	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
-
-// maxQueuedBytes of changes share one round trip to the stores, for the rows that they replaced.
-const maxQueuedBytes = 1 << 20
 
 // A rolling snapshot sends the rows as of one timestamp, and all changes after it, without needing that timestamp to
 // stay above the horizon. It sweeps the stores for a turn, lets the changes catch up with the present, and sweeps on.
@@ -31,7 +27,8 @@ type rolling struct {
 	// overdue says that the turn is to end after one swath.
 	overdue bool
 
-	// Changes wait here until the rows that they replaced have been looked up.
+	// Changes gather in the queue, and then wait in a parcel until the rows that they replaced have been looked up.
+	parcels     []*parcel
 	queue       []client.Batch
 	queuedBytes int
 	queuedAt    time.Time
@@ -165,104 +162,4 @@ func (s *rolling) findRepeats(ctx context.Context) error {
 		return err
 	}
 	return diverged("the change that came with the row snapshot_after is gone, if that was indeed the last row received")
-}
-
-// catchUp sends the changes that have been announced, in commit order, each after the row that it replaced.
-func (s *rolling) catchUp(ctx context.Context) error {
-	f := s.feed
-	if s.at.since = s.at.until; timestamp.TS(f.checkpoint.Load()) == s.at.until {
-		return nil
-	}
-	defer f.hold(maxQueuedBytes)()
-	until, order := f.req.Until, f.req.Order
-	f.req.Until, f.req.Order, f.detain = s.at.until, cursor.ByCommit, s.enqueue
-	defer func() { f.req.Until, f.req.Order, f.detain = until, order, nil }()
-	if err := f.sendRest(ctx); err != nil {
-		return err
-	}
-	return s.flush(ctx)
-}
-
-func (s *rolling) enqueue(ctx context.Context, b client.Batch) error {
-	if len(s.queue) == 0 {
-		s.queuedAt = time.Now()
-	}
-	const checkpointBytes = 256
-	s.queue = append(s.queue, client.Batch{Changes: slices.Clone(b.Changes), Before: slices.Clone(b.Before), Checkpoint: b.Checkpoint})
-	if s.queuedBytes += size(b) + checkpointBytes; s.queuedBytes < maxQueuedBytes && time.Since(s.queuedAt) < s.cfg.Heartbeat/pulsesPerHeartbeat {
-		return nil
-	}
-	return s.flush(ctx)
-}
-
-// flush sends the queue, each batch after its rows.
-func (s *rolling) flush(ctx context.Context) error {
-	queue := s.queue
-	s.queue, s.queuedBytes = nil, 0
-	var unswept []change.Record
-	counts := make([]int, len(queue)) // How many of those each batch has.
-	for i, b := range queue {
-		for r := range b.Changes.Records() {
-			if s.at.left.Contains(r.Key()) {
-				unswept = append(unswept, r)
-				counts[i]++
-			}
-		}
-	}
-	var values [][]byte // Of the first of unswept.
-	for i, b := range queue {
-		for counts[i] > 0 {
-			if len(values) == 0 {
-				var err error
-				if values, err = s.originals(ctx, unswept); err != nil {
-					return err
-				}
-			}
-			n := min(counts[i], len(values))
-			if err := s.sendRows(ctx, s.rowsOf(unswept[:n], values[:n])); err != nil {
-				return err
-			}
-			unswept, values, counts[i] = unswept[n:], values[n:], counts[i]-n
-		}
-		if err := s.sendNow(ctx, s.asPartial(b)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// originals returns, for one or more of the first changes, the snapshot's value that each replaced, or nil.
-func (s *rolling) originals(ctx context.Context, changes []change.Record) ([][]byte, error) {
-	for {
-		n := min(len(changes), s.previousAtOnce)
-		values, err := s.askStores(ctx, nil, func(turn context.Context) ([][]byte, error) {
-			return s.cfg.History.Originals(turn, changes[:n], s.at.ts)
-		})
-		if !errors.Is(err, backfill.ErrTooLarge) {
-			s.previousAtOnce = min(2*s.previousAtOnce, maxPreviousAtOnce)
-			return values, err
-		}
-		s.previousAtOnce = max(n/4, 1)
-	}
-}
-
-func (s *rolling) rowsOf(changes []change.Record, originals [][]byte) (rows change.Block) {
-	for i, value := range originals {
-		if c := changes[i]; value != nil && (s.repeatsThrough == nil || change.Compare(c, s.repeatsThrough) > 0) {
-			rows = rows.Append(change.Change{TS: s.at.ts, Key: c.Key(), Value: value})
-		}
-	}
-	return rows
-}
-
-func (s *rolling) asPartial(b client.Batch) client.Batch {
-	if b.Checkpoint == nil {
-		return b
-	}
-	c := *b.Checkpoint
-	c.Sum, c.Partial = c.Plus(s.withheld), true
-	if b.Checkpoint, s.withheld = &c, (change.Sum{}); s.repeatsThrough != nil && c.TS < s.repeatsThrough.TS() {
-		b.Checkpoint, s.withheld = nil, c.Sum
-	}
-	return b
 }

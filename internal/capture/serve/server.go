@@ -148,6 +148,7 @@ type Server struct {
 	metrics  metrics
 
 	wideGathers   *semaphore.Weighted
+	parcelRoom    *semaphore.Weighted
 	abridgedScans *scanSlots
 }
 
@@ -187,6 +188,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 
 		wideGathers:   semaphore.NewWeighted(maxWideGathers),
+		parcelRoom:    semaphore.NewWeighted(maxParcelBytes),
 		abridgedScans: newScanSlots(maxAbridgedScansPerCaller, maxAbridgedScans, cfg.RecountPatience),
 	}
 	s.peers = rpc.NewPool(n.Dial, func() []string {
