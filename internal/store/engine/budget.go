@@ -32,6 +32,12 @@ func cacheBytes(memory int64, cores int) int64 {
 	return min(share, shards*minShardBytes-1)
 }
 
+// memTableBytes returns the size of a memtable. Pebble keeps two, and takes them out of the cache. They
+// leave five eighths of it, so that a shard still has room for the largest value. See journal/collection.md.
+func memTableBytes(cache int64) int {
+	return int(min(max(cache*3/16, minMemTableBytes), maxMemTableBytes))
+}
+
 // openFiles returns how many files to keep open. Most of the process's descriptors are left for connections.
 func openFiles(memory int64) int {
 	var allowed syscall.Rlimit

@@ -161,7 +161,7 @@ func TestTheWriterGoesOnAndReadsItsWritesWhileTheDiskHangs(t *testing.T) {
 
 	hanging.Lock()
 	giveUp := time.AfterFunc(time.Minute, hanging.Unlock)
-	for range 3 * memTableBytes >> 20 {
+	for range 3 * e.opts.MemTableSize >> 20 {
 		e.Set([]byte("z"), make([]byte, 1<<20))
 		e.Commit()
 	}

@@ -14,8 +14,8 @@ const (
 	sweepsPerRetention = 10
 	// One of over smallRangeBytes also waits until one part in rewrittenShare of it has been written, but no
 	// longer than versions are kept, or than leastPatience if that is more.
-	smallRangeBytes, rewrittenShare = 16 << 20, 5
-	leastPatience                   = 10 * time.Minute
+	smallRangeBytes, rewrittenShare = 16 << 20, 3
+	leastPatience                   = 30 * time.Minute
 	// deleteBytes is what a delete counts for, since it may hide a large value.
 	deleteBytes = 2 << 10
 )

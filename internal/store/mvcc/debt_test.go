@@ -13,7 +13,7 @@ func TestSweepsFollowWhatIsWritten(t *testing.T) {
 	const days, retention = 30, 24 * time.Hour
 	for _, c := range []struct{ bytes, daily, least, most int }{
 		{600e6, 1e6, days - 1, days + 1}, // No garbage stays for longer than another retention.
-		{600e6, 480e6, 3 * days, 5 * days},
+		{600e6, 800e6, 3 * days, 5 * days},
 		{600e6, 60e9, 9 * days, 10 * days},
 		{1e6, 1e4, 9 * days, 10 * days},
 	} {
