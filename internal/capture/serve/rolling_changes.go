@@ -104,11 +104,7 @@ func (s *rolling) lookAhead(ctx context.Context, p *parcel, bytes int) bool {
 	if !s.parcelRoom.TryAcquire(int64(bytes)) {
 		return false
 	}
-	release := s.hold(bytes)
-	p.release = func() {
-		release()
-		s.parcelRoom.Release(int64(bytes))
-	}
+	p.release = func() { s.parcelRoom.Release(int64(bytes)) }
 	if first := p.unswept[:min(len(p.unswept), s.previousAtOnce)]; len(first) > 0 {
 		p.lookup.Go(func() { p.values, _ = s.askOriginals(ctx, first) }) // One that fails is repeated in its turn.
 	}

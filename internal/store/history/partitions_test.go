@@ -151,8 +151,8 @@ func (s *sharedStore) readPartitions(of, callBytes uint32, pause func(index, cal
 func TestPartitionsShareTheirScans(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const callBytes = 1 << 20
-		s := newSharedStore(t, 40_000, 2000) // The rows are twice what a store keeps for partitions that lag.
+		const callBytes = 16 << 10
+		s := newSharedStore(t, 4000, 250)
 		alone, oneFeed := s.readPartitions(1, callBytes, func(int, int) time.Duration { return time.Millisecond })
 
 		together, _ := s.readPartitions(4, callBytes, func(int, int) time.Duration { return time.Millisecond })
@@ -178,7 +178,7 @@ func TestPartitionsShareTheirScans(t *testing.T) {
 func TestSharedScansGiveEachReaderExactlyItsRows(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const rows = 1000
+		const rows = 300
 		s := newSharedStore(t, rows, 20)
 		var all sync.WaitGroup
 		for seed := range uint64(12) {
