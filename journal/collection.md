@@ -10,7 +10,7 @@ Nothing was saved, so a restart began at the first key. Once a third of a store'
 - **Only keys that have changed.** A version becomes garbage when a later one passes the horizon. So a sweep walks the versions between the last horizon and this one,
   which the blocks' times find, and looks beneath each of their keys, which the blocks' filters make free for an insert. It fetches no value that is kept apart.
 - **Wait until it pays.** That alone costs a block of 8 KB for each hidden row of 300 bytes, which by arithmetic is 14 bytes read for each one replicated when half are updates.
-  Waiting until a fifth of the range has been written bounds it at five. A range is swept anyway when its writes have stopped, after one more retention,
+  Waiting until a fifth of the range had been written bounded it at five. It is [now a third](#at-the-default-size). A range is swept anyway when its writes have stopped, after one more retention,
   or at the old pace if it is under 16 MiB or its disk is short of room.
 - **Save the progress** in the replica's record, when a sweep ends. It travels with snapshots. A record of an older build has none, and gets one whole sweep.
 - **Compact only ranges that have shrunk** by a third. Bytes written afterwards count against that, since writes make Pebble compact by itself.
@@ -46,10 +46,38 @@ Each row is **a single run** of `aged --only collecting`. The figures are bytes 
 | 2.7GB, 5,000, about 360 | 32, shared | All three | 7 to 15 | 4 to 17 | 0, rising to 1.1 | |
 
 The first three histories were clean. The last run was cut short in its first pass, and its figures are one store's, by the minute.
-The last two rows also had Pebble's compactions for reads turned off. The product leaves those on, since the second row had none.
+The last two rows also had Pebble's compactions for reads turned off. The product left those on at first, since the second row had none.
 
 What each change gains by itself is not known, nor what the shorter readahead costs snapshots and rebuilds. The runs that were to show that failed while loading, or were cut short.
 A whole cycle at the default size takes about ten minutes, so it needs `--only collecting --duration 30m`.
+
+## At the default size
+
+The small trial had flattered us. Thirty minutes with stores of 600 MB, at 1,000 commits a second, wrote 12.4 bytes and read 18.6 for each one replicated.
+
+On a quiet machine a store writes 8.1 to 8.5 before any compaction. By arithmetic, about 2.7 of those are the log, which has each value twice, and 1.4 are flushes.
+The other 4 are the page that each sync writes again. So the goal of 8 could be met only by syncing less often, which would cost lag.
+
+To study the rest, we drove one engine that was 16 times too small with the scenario's keys, values and sweeps: the equal of 2.7 GB, and then of 30 minutes' writes.
+These are single runs. The figures are bytes flushed and compacted for each one replicated.
+
+| Change | Written | |
+|---|---|---|
+| None | 9.9 and 10.3 | Sweeps read 5.8. A lookup passes 8.7 layers |
+| **Memtables of 24 MiB, or 32,** in place of 16 | 8.2 and 7.1 | Chosen, by the size of the cache. 64 MiB gave 6.4 |
+| A level 0 that is half as deep again, or twice as deep | 9.2 and 8.3 | Lookups pass 12 and 15 layers |
+| A base level of 64, 128, 384 or 1,024 MiB, in place of 256 | 11.9, 11.5, 14.8 and 22.1 | We had guessed first that larger would be better, and then smaller |
+| Levels that grow by 4 or 20, in place of 10 | 11.4 and 15.3 | |
+| Other sizes of table, no compactions of several levels, no statistics of deletions, or fewer rewrites of values | 9.8 to 10.4 | |
+| Values kept apart from 128 bytes | 6.9 | A full store [cannot have that many files](full-stores.md), and replays read twice as much |
+| No marker beside a commit | 6.9 | Markers are needed. This shows what a smaller form could gain at the most |
+| **A sweep once a third has been written** | 9.7 | Chosen. Sweeps read 2.1, or by arithmetic 3.5 in the long run, and the store is 6% larger |
+
+With a short retention, a range now waits up to 30 minutes for that third, in place of ten. With the default of four hours, Harborline's ranges are swept by the clock long before either share is reached.
+
+**Reads no longer set off compactions.** During a snapshot, stores wrote 17 to 22 bytes for each one replicated, against 8.5 before it.
+
+RESULT
 
 ## Memory
 

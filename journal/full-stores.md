@@ -11,6 +11,8 @@ had 21,127 tables and 99,105 files of values. Opening it took 5 s of CPU, and th
 
 One run of `go test ./internal/store/engine -run - -bench AModel -benchtime 200x`, on a RAM disk and three busy cores, modelled 200 GB with files 64 times too small.
 It had 6,999 tables and 4,112 files of values, opened in 0.94 s, and was checked in 14 ms. By proportion, 675 GB would have about 28,000 files, open in 3 s and be checked in 50 ms.
-That leaves out a cold disk's reads, and the sync of every file that a store makes as it starts.
 
-A store whose values are mostly above 16 KiB still gets a file or more for each flush of 16 MiB. A store that already has many files keeps them until their values are deleted.
+To include the sync of every file that a store makes as it starts, we cut a real store's 84 MB into 30,004 tables. With those dropped from the page cache, it served after 4.6, 5.1 and 6.6 s,
+on five busy cores and a virtual disk. The last two starts followed a SIGKILL. `rangefeed status` then took 0.3 to 0.6 s. The inodes were still cached, so a start after a reboot will take longer.
+
+A store whose values are mostly above 16 KiB still gets a file or more for each flush. A store that already has many files keeps them until their values are deleted.
