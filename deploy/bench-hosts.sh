@@ -29,6 +29,7 @@ Sizes:
   --capture-hosts N      (one for each shard)
   --capture-disk SIZE    for each capture node (3GiB)
   --consumer-hosts N     that the three consumers share (one for each shard, and at most 3)
+  --partitions N         processes into which each consumer is divided (1)
   --commit PROTOCOL      sequenced or two-phase (as the cluster tells its writers)
   --stock                write through TiKV's Go client
   --busy-retry-ms N      begin again so soon after a refusal
@@ -70,7 +71,7 @@ commas() { local IFS=,; echo "$*"; }
 read_arguments() {
 	list='' me='' commit='' data='' out='' binary=$(dirname "$0")/../bin/rangefeed show=0 profile=0 capture_disk=3GiB
 	stores=0 stores_per_host=4 stores_per_rack=8 ranges_per_store=375 rate_per_store=625
-	control_hosts=3 shards=0 capture_hosts=0 consumer_hosts=0 generators=0
+	control_hosts=3 shards=0 capture_hosts=0 consumer_hosts=0 partitions=1 generators=0
 	warm_up=10 steady=60 stall=0 peak=0 surge=60 stock=0 busy_retry_ms=0 splits=0 locks=0 lost_oracle=0 lost_rack=0 set_up=300 give_up=30
 	while (($#)); do
 		local flag=$1 name=${1#--}
@@ -82,7 +83,7 @@ read_arguments() {
 		--me | --data | --out | --binary | --capture-disk | --commit) ;;
 		--stores | --stores-per-host | --stores-per-rack | --ranges-per-store | --rate-per-store | --control-hosts | --shards | \
 			--capture-hosts | --consumer-hosts | --generators | --warm-up | --steady | --stall | --peak | --surge | --busy-retry-ms | \
-			--splits | --locks | --lost-oracle | --lost-rack | --set-up | --give-up)
+			--partitions | --splits | --locks | --lost-oracle | --lost-rack | --set-up | --give-up)
 			[[ ${1-} =~ ^[1-9][0-9]*$ ]] || die "$flag wants a whole number above 0" ;;
 		*) die "there is no option $flag; try --help" ;;
 		esac
@@ -285,14 +286,18 @@ launch_part() {
 	parts+=("$name")
 }
 
+reader_name() { echo "${consumers[$1 / partitions]}$( ((partitions == 1)) || echo $(($1 % partitions)))"; }
+
 start_parts() {
-	local i
+	local i reader
 	[[ $me != "$reporter" ]] || launch_part watch watch
-	for i in "${!consumers[@]}"; do
-		((index == first_consumer + i % consumer_hosts)) || continue
-		local stalling=()
-		((!stall || i != ${#consumers[@]} - 1)) || stalling=(--stall "${window[stalled]}")
-		launch_part "${consumers[i]}" consume --name "${consumers[i]}" --grace "${grace_seconds}s" "${stalling[@]}" \
+	for ((reader = 0; reader < ${#consumers[@]} * partitions; reader++)); do
+		((index == first_consumer + reader % consumer_hosts)) || continue
+		i=$((reader / partitions))
+		local reading=()
+		((partitions == 1)) || reading+=(--partition "$((reader % partitions))/$partitions")
+		((!stall || i != ${#consumers[@]} - 1)) || reading+=(--stall "${window[stalled]}")
+		launch_part "$(reader_name "$reader")" consume --name "${consumers[i]}" --grace "${grace_seconds}s" "${reading[@]}" \
 			--capture "$(commas "${captures[@]}")" --prefer $(((i / 2 + i % 2 * shards) % (2 * shards)))
 	done
 	for ((i = 0; i < generators; i++)); do
@@ -396,7 +401,7 @@ describe_hosts() {
 
 report() {
 	local results=$work/gathered/results files name windows=() status=0
-	local wanted=$((generators + ${#consumers[@]} + 1 + ${#hosts[@]}))
+	local wanted=$((generators + ${#consumers[@]} * partitions + 1 + ${#hosts[@]}))
 	until files=("$results"/*) && ((${#files[@]} >= wanted || $(date +%s) > results_due + 20)); do sleep 0.2; done
 	for name in warm-up steady profiled stalled catching-up "${overloads[@]}" "${overloads[@]/#/after-}" lost-oracle lost-rack; do # The generators name the other windows.
 		[[ ! ${window[$name]-} ]] || windows+=(--window "$name=${window[$name]}")
@@ -406,7 +411,7 @@ report() {
 			--cluster "$stores stores in $racks racks, $ranges ranges, $((2 * shards)) capture nodes, $generators generators, ${#hosts[@]} hosts" || status=$?
 		echo
 		describe_hosts "$results"/host*.txt
-		for name in "${consumers[@]}" watch; do
+		for name in watch $(for ((i = 0; i < ${#consumers[@]} * partitions; i++)); do reader_name "$i"; done); do
 			[[ -e $results/$name.gz ]] || { echo "MISSING: the results of $name"; status=1; }
 		done
 		((${#files[@]} >= wanted)) || echo "MISSING: $((wanted - ${#files[@]})) of $wanted files never arrived"
