@@ -3,6 +3,7 @@ package iceberg
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -260,6 +261,34 @@ func TestACommitThatLandsInASweptPlaceFails(t *testing.T) {
 	if err := late.apply(1); err == nil || !strings.Contains(err.Error(), "another copy has committed") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestARecordInASweptPlaceCostsNoTagItsFiles(t *testing.T) {
+	t.Parallel()
+	c := startCatalog(t)
+	stale, h := c.hand(t, 0, 1), c.hand(t, 0, 1)
+	h.d.cfg.Retain = time.Nanosecond
+	must(t, stale.open())
+	stale.background.Wait()
+	var tagged *snapshot
+	stale.writer.progress.Store = delayedStore{stale.writer.progress.Store, sync.OnceFunc(func() {
+		must(t, h.open(), h.apply(1, put(1, "a", "1")))
+		tagged = c.table().current()
+		c.change(func() {
+			must(t, json.Unmarshal(fmt.Appendf(nil, `{"january":{"snapshot-id":%d}}`, tagged.ID), &c.tables["kv"].Metadata.Refs))
+		})
+		for ts := client.Timestamp(2); ts <= 2*fanIn; ts++ {
+			must(t, h.apply(ts, put(ts, "a", "2")))
+			h.background.Wait()
+		}
+	})}
+	if stale.apply(1) == nil {
+		t.Fatal("the stale copy has committed")
+	}
+	h.d.cfg.Retain = time.Hour
+	must(t, h.open())
+	h.close()
+	expect(t, tagged, map[string]string{"a": "1"})
 }
 
 func TestACatalogThatIsSetBackIsMended(t *testing.T) {

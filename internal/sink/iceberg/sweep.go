@@ -75,6 +75,10 @@ func (s sweep) run(ctx context.Context) error {
 	// two more: the last at the cutoff, and the one before, which readers saw until that was published.
 	needed, first := map[string]bool{}, len(numbers)
 	for older := 0; first > 0 && older < 2; first-- {
+		// A record below a gap is a stale copy's, in a place that had been swept. It says nothing of the snapshots in the gap.
+		if first < len(numbers) && numbers[first-1]+1 != numbers[first] {
+			break
+		}
 		data, err := s.progress.Read(ctx, s.log.Path(numbers[first-1]))
 		if errors.Is(err, fs.ErrNotExist) && first < len(numbers) {
 			break
