@@ -5,6 +5,7 @@ package integration
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -168,6 +169,9 @@ func everyOrderOfArrival(t *testing.T, o openSearchSystem) {
 		{"unitPrice", []string{`"09.50"`, `"1e2"`}, map[string]int{">20": 1, "9.5": 1}},
 		{"note", []string{`"12"`, `"call Ann"`}, map[string]int{"12": 1, "Ann": 1}},
 		{"answer", []string{`"10"`, `""`, `"yes"`}, map[string]int{"10": 1, "yes": 1, "[1 TO 2]": 1}},
+		{"period", []string{`"2027-01"`, `"2027-03"`}, map[string]int{">=2027-02": 1, "2027-03": 1}},
+		{"seen", []string{`"2027-01-01T10:00:00UTC"`, `"2027-03-01T10:00:00Europe/Paris"`}, map[string]int{">=2027-02-01": 1}},
+		{"part", []string{`"4410-05"`, `"4410-56"`}, map[string]int{`"4410-05"`: 1}},
 		{"kg", []string{`"n/a"`, `"10"`}, nil},
 		{"answer", []string{`"yes"`, `10`}, nil},
 		{"due", []string{`"soon"`, `"2027-02-01T10:00:00Z"`}, nil},
@@ -191,6 +195,32 @@ func everyOrderOfArrival(t *testing.T, o openSearchSystem) {
 				want["value."+parent+"."+c.name+":"+query] = count
 			}
 			o.expectCounts(t, "orders", want)
+		}
+	}
+}
+
+// A proxy does what the pipeline's processors would, since this OpenSearch has none.
+func convertingPipeline(t *testing.T, o openSearchSystem) {
+	must(t, o.call("PUT", "/_ingest/pipeline/converts", []byte(`{"processors":[]}`), nil))
+	must(t, o.call("PUT", "/_index_template/converted", []byte(`{"index_patterns":["converted-storage"],"template":{"settings":{"default_pipeline":"converts"}}}`), nil))
+	target, err := url.Parse(o.URL)
+	must(t, err)
+	direct := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isBulkOfChanges(r) {
+			body, _ := io.ReadAll(r.Body)
+			converted := strings.ReplaceAll(string(body), `"$10.50"`, `10.5`)
+			r.Body, r.ContentLength = io.NopCloser(strings.NewReader(converted)), int64(len(converted))
+		}
+		direct.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	d := o.table(t, proxy.URL, `converted: {prefix: ""}`)
+	must(t, takeOver(t, d, "first").apply(10, put(10, "a", `{"price":"$10.50","kg":"n/a","netKg":"n/a","costPerStop":"n/a","stage":"n/a"}`), put(10, "b", `{"stage":"10"}`)))
+	o.expectCounts(t, "converted", map[string]int{"value.price:>9": 1, "value.stage:10": 1})
+	for _, name := range []string{"kg", "netKg", "costPerStop"} {
+		if err := takeOver(t, d, name).apply(20, put(20, "c", `{"`+name+`":"10"}`)); !strings.Contains(fmt.Sprint(err), name+" is a text") {
+			t.Errorf("a number in quotes after words gives %v as %s, want a refusal", err, name)
 		}
 	}
 }

@@ -264,6 +264,7 @@ func TestOpenSearch(t *testing.T) {
 		"FirstLargeIntegerOfAFieldIsNeverRounded":           firstLargeIntegers,
 		"LargeIDFollowsASmallOne":                           largeIDAfterASmallOne,
 		"NoAnswerDependsOnTheOrderOfArrival":                everyOrderOfArrival,
+		"APipelineCanTurnWordsIntoANumber":                  convertingPipeline,
 		"NumbersInQuotesAreComparedAsNumbers":               numbersInQuotes,
 		"PartsOfAnAddressTakeWordsAndNumbers":               addresses,
 		"MixedKindsAreRefusedUntilTheAdviceIsFollowed":      mixedKinds,

@@ -72,4 +72,12 @@ Dates had the same fault, since `due:>=2027-02-01` missed a date that followed `
 The costs are that a quantity in quotes under a name that we do not know compares by spelling until the user gives it a type, and that under such a name a bare `10` after `"9"` is refused.
 An old index with amounts in quotes does not stop the upgrade: all its strings are text, whatever their order, and nearly every index of invoices has some.
 
+## Compared with ee6a5eae
+
+We sent nine sets of values through both builds, and then upgraded the old index. The new build silently missed two kinds of row that the old one found: months such as `"2027-03"`, and times with a named zone. Its copy of OpenSearch's date detection lacked both, and now has them.
+Reading the code showed a third. The sink mapped a price of `"$10.50"` as text before an ingest pipeline could make a number of it. In an index with a pipeline, a dynamic template now gives the stricter mark, and only if words are left.
+
+Four ordinary sets stop the new build and not the old: a date after `""`, a date after words, `"12 kg"` as a weight after `""`, and a bare `10` as a `rate` after `"8"`. All but the weight also stop an upgrade.
+An empty string says nothing of a field's kind, but OpenSearch makes a field for it, and to leave it out would change the document. So those remain refusals, each with its `PUT`.
+
 **Tests.** The stories in `integration/opensearch_mapping_test.go`.

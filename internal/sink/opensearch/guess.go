@@ -37,13 +37,19 @@ var (
 	isID    = regexp.MustCompile("^" + idPaths + "$").MatchString
 
 	wordStart       = regexp.MustCompile(`([a-z])([A-Z])`)
-	hasQuantityWord = regexp.MustCompile(`(?i)[^a-z](` + quantityWords + `)s?[0-9]*$|[^a-z](amount|price|cost|total|num)[_ -](per[_ -][a-z]+|due|paid|net|gross)$`).MatchString
+	hasQuantityWord = regexp.MustCompile(quantityPaths("_")).MatchString
 	spellsNumber    = regexp.MustCompile(`^\s*[+-]?([0-9]{1,80}\.?[0-9]{0,80}|\.[0-9]{1,80})([eE][+-]?[0-9]{1,2})?\s*$`).MatchString
-	// These are the dates that OpenSearch detects.
-	isISODate     = regexp.MustCompile(`^\d{4}-\d\d-\d\d(T([01]\d|2[0-3])(:[0-5]\d(:[0-5]\d([.,]\d{1,9})?)?(Z|[+-](0\d|1[0-4])(:?[0-5]\d)?)?)?)?$`).MatchString
+	// These are the dates that OpenSearch detects, but for a month of a distant year, which is more likely the number of a part.
+	isISODate     = regexp.MustCompile(`^(19|20)\d\d-\d\d$|^\d{4}-\d\d-\d\d(T([01]\d|2[0-3])(:[0-5]\d(:[0-5]\d([.,]\d{1,9})?)?(Z|UTC|GMT|[A-Z][a-z]+/[A-Za-z_/]+|[+-](0\d|1[0-4])(:?[0-5]\d)?)?)?)?$`).MatchString
 	isSlashedDate = regexp.MustCompile(`^\d{4}/\d\d/\d\d( ([01]\d|2[0-3]):[0-5]\d:[0-5]\d)?$`).MatchString
 	hasBlankName  = regexp.MustCompile(`\.\s*(\.|$)`).MatchString
 )
+
+// quantityPaths takes a pattern for the place in camelCase where a word begins.
+func quantityPaths(hump string) string {
+	gap := `([_ -]|` + hump + `)`
+	return `(?i).*([^a-z]|` + hump + `)((` + quantityWords + `)s?[0-9]*|(amount|price|cost|total|num)` + gap + `(per` + gap + `[a-z]+|due|paid|net|gross))$`
+}
 
 func isQuantity(path string) bool {
 	return hasQuantityWord(wordStart.ReplaceAllString(path, "${1}_$2")) && !isLabel(path) && !isID(path)
@@ -51,10 +57,11 @@ func isQuantity(path string) bool {
 
 // isDate reports whether this string would make a field of dates, if it were the first at its path.
 func (m mapping) isDate(path, text string) bool {
-	if len(text) < len(time.DateOnly) || text[4] != '-' && text[4] != '/' || !isISODate(text) && !isSlashedDate(text) {
+	if len(text) < len("2006-01") || text[4] != '-' && text[4] != '/' || !isISODate(text) && !isSlashedDate(text) {
 		return false
 	}
-	_, err := time.Parse(time.DateOnly, strings.ReplaceAll(text[:len(time.DateOnly)], "/", "-"))
+	end := min(len(text), len(time.DateOnly))
+	_, err := time.Parse(time.DateOnly[:end], strings.ReplaceAll(text[:end], "/", "-"))
 	return err == nil && (m.DetectsDates == nil || *m.DetectsDates) && m.DateFormats == nil && !isLabel(path) && !isID(path)
 }
 
@@ -88,12 +95,11 @@ func (m mapping) fieldForString(path, text string) object {
 	case m.userMaps(path, "string"), m.DateFormats != nil:
 		return nil
 	case isQuantity(path):
-		definition := marked("text")
-		if isNumber || text == "" { // A double takes "" for null. It keeps the keyword that every other field of strings has.
-			definition["type"] = "double"
-		} else {
-			definition["meta"] = wordsMark
+		if !isNumber && text != "" { // A double takes "" for null.
+			return markedAsWords()
 		}
+		definition := marked("text")
+		definition["type"] = "double" // It keeps the keyword that every other field of strings has.
 		return definition
 	case isCode(path), !isNumber && (isLabel(path) || isID(path)):
 		return fieldMapping(tables.Type{Kind: tables.TextKind})
@@ -116,8 +122,8 @@ func (w *writer) newFields(c client.Change) map[string]object {
 		}
 	})
 	maps.DeleteFunc(fields, func(path string, definition object) bool {
-		// A pipeline may turn a string into something else, so there the dynamic templates make the fields of plain text.
-		return definition == nil || definition["type"] == "text" && w.indexes[t.Name].hasPipeline && !isQuantity(path)
+		// A pipeline may turn a string into something else, so there the dynamic templates make the fields of text.
+		return definition == nil || definition["type"] == "text" && w.indexes[t.Name].hasPipeline
 	})
 	return fields
 }

@@ -35,6 +35,12 @@ func marked(kind string) object {
 	return definition
 }
 
+func markedAsWords() object {
+	definition := marked("text")
+	definition["meta"] = wordsMark
+	return definition
+}
+
 const (
 	ownTemplatePrefix = "rangefeed_"
 	numbersTemplate   = ownTemplatePrefix + "whole_numbers"
@@ -46,6 +52,7 @@ var ownTemplates = []object{
 	{ownTemplatePrefix + "fractions": object{"path_match": "value*", "match_mapping_type": "double", "mapping": marked("double")}},
 	{ownTemplatePrefix + "prose": labelTemplate("date")},
 	{ownTemplatePrefix + "labels": labelTemplate("string")},
+	{ownTemplatePrefix + "quantities": object{"match_pattern": "regex", "path_match": "value" + quantityPaths(`(?-i:(?<=[a-z])(?=[A-Z]))`), "match_mapping_type": "string", "mapping": markedAsWords()}},
 	{ownTemplatePrefix + "strings": object{"path_match": "value*", "match_mapping_type": "string", "mapping": marked("text")}},
 }
 
