@@ -68,5 +68,5 @@ The history was clean, and every row and previous value exact. The changes were 
 That run was made while the store's loop still read the disk for each insert. A scan probably made those reads slower, and with them the whole store, but this was not traced.
 Twelve stores of 1.4 GB read 23 MB/s each. That run says little, since the machine was overloaded before the snapshot began, with a lag of 1.7 s.
 
-Partitions still cost more than one feed where the disk is the limit. Skipping another partition's key is cheap for the CPU, but its block must be read all the same.
-Sharing those reads would need the partitions to keep in step, at one checkpoint.
+Partitions then still cost more than one feed where the disk is the limit. Skipping another partition's key is cheap for the CPU, but its block must be read all the same.
+We thought that sharing those reads would need one checkpoint for all partitions, but [it does not](shared-scans.md).

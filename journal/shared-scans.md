@@ -32,3 +32,23 @@ Partitions that are over 2 GiB apart on a store never meet, and each reads for i
 
 In `TestPartitionsShareTheirScans` with 80 MB of rows, one feed took 44 scans. Four partitions took 52, and 58 if they began one after another.
 
+The test has since been made smaller. On four aged stores, in single runs, four partitions went from 62 to 110 MB/s for each store, while one feed read 114 and 111.
+The stores read 1% more from their disks for the partitions than for one feed. On twelve stores, they read 18% more for each byte delivered.
+
+## Twelve stores
+
+One feed reads about 380 MB/s from twelve stores on one machine of 32 cores, where the goal is 900. These are the limits that we know.
+
+| Limit | Evidence | MB/s |
+|---|---|---|
+| The machine's cores | About 80% were busy. By the profiles, the snapshot itself takes about 8 | About 650, estimated |
+| The one disk | Thirty direct readers of 8 KiB, and of 256 KiB | 744 and 1,948 |
+| The capture node's writer for one connection | It took 38% of a core | About 1,000, estimated |
+| The stores' budgets | A scan takes 5.6 ms of CPU for each MB | 2,100 |
+
+A feed also stops for control's lease after each 4 MiB, and to catch up on changes. In one run that lost 40% of its CPU to its host, a feed spent 10% of its time on the lease, 40% waiting for its reader, and 44% catching up.
+That run read only 6 MB/s for each store, with others' lag p99 at 189 ms.
+
+So the lookups of a catch-up now overlap, up to six at once. **That gained nothing measurable on a quiet machine:** 31 MB/s for each store before, and 31 and 32 after.
+We kept it for large clusters, by arithmetic alone. One lookup of 3,400 changes in 10 to 20 ms would never catch up with 500,000 changes a second.
+We left the lease alone, since it guards against a restore. Which of these limits binds on a quiet machine has not been shown.
