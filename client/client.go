@@ -206,7 +206,14 @@ func (t *traffic) heardWithin(d time.Duration) bool {
 	return at != nil && time.Since(*at) < d
 }
 
+// feedWindowBytes is the most that a stream gets in one round trip, and what it holds for a reader that has stalled.
+// It carries 100 MB/s across 80 ms. A node that reads for many others brings its own Dial, and keeps a smaller window.
+const feedWindowBytes = 8 << 20
+
 func (c *Client) dial(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+	if c.plainDial {
+		opts = append(opts, grpc.WithStaticStreamWindowSize(feedWindowBytes))
+	}
 	conn, err := c.cfg.Dial(address, append(opts, grpc.WithReadBufferSize(readBufferBytes))...)
 	if err != nil {
 		return nil, fmt.Errorf("capture address %q: %w", address, err)
