@@ -261,7 +261,7 @@ prepare() {
 		done
 	done
 	# Generators need longer to connect and to learn the ranges of a larger cluster.
-	echo $(($(date +%s) + 5 + stores / 40)) >"$work/start"
+	echo $(($(date +%s) + 5 + stores / 40 + generators * ranges / 500000)) >"$work/start"
 	mv "$work/start" "$work/gathered/start"
 }
 

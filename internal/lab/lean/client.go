@@ -68,6 +68,7 @@ type Client struct {
 	mu        sync.Mutex
 	now       time.Time // When the mutex was taken.
 	routes    routeTable
+	lookups   int // Under way.
 	links     map[uint64]*link
 	unsent    []*link // Those with queued calls.
 	timers    timerHeap

@@ -20,6 +20,7 @@ const (
 	maxScoutPause   = 50 * time.Millisecond
 	triesPerLookup  = 8
 	lookupRanges    = 8
+	maxLookups      = 4 // At once. A lost rack puts thousands of routes in doubt.
 	loadRanges      = 2048
 	maxLoadFailures = 10
 )
@@ -101,15 +102,19 @@ func (c *Client) mend(r *route, failed *kvrpcpb.Context) {
 		return
 	}
 	r.tries++
-	if r.region != nil && !r.stale && r.tries%triesPerLookup != 0 {
+	if c.lookups >= maxLookups || r.region != nil && !r.stale && r.tries%triesPerLookup != 0 {
 		c.scout(r, failed)
 		return
 	}
 	r.stale = false
+	c.lookups++
 	key := r.parked[0].txn.keys[r.parked[0].from]
 	c.workers.Go(func() {
 		_, _ = c.lookUp(c.ctx, key, lookupRanges) // Without control, the replicas that we know must do.
-		c.locked(func() { c.scout(r, failed) })
+		c.locked(func() {
+			c.lookups--
+			c.scout(r, failed)
+		})
 	})
 }
 
