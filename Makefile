@@ -1,4 +1,5 @@
-export CGO_ENABLED = 0
+# The binary is static, except on macOS, where a dependency of TiKV's client (gosigar) needs cgo.
+export CGO_ENABLED := $(if $(filter darwin,$(shell go env GOOS)),1,0)
 
 TOOLS := $(CURDIR)/bin/tools
 
