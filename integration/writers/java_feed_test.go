@@ -101,6 +101,8 @@ func TestJavasFeedGivesEverythingOnceThroughKilledPausedAndCutOffNodes(t *testin
 	}
 	f.must("open", l.CaptureAddrs()[1], "from="+(ts-1).String(), "until="+ts.String(), fmt.Sprintf("partition=%d/2", 1-xxhash.Sum64String("z")%2))
 	f.expect("end")
+	f.must("open", outside.FreeAddress(t)+","+l.CaptureAddrs()[0], "patient", "consumer=..")
+	f.must("ack")
 
 	other := startLab(t, kv.Sequenced, cluster.Config{Captures: 1})
 	if _, err := f.do("open " + other.CaptureAddrs()[0] + " position=" + position); !strings.Contains(fmt.Sprint(err), "history_diverged") {

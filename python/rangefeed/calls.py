@@ -124,4 +124,4 @@ def encode(key: Key) -> str:
 
 
 def _consumer_path(name: str) -> str:
-    return "/v1/consumers/" + quote(name, safe="")
+    return "/v1/consumers/" + quote(name, safe="").replace(".", "%2E")  # A name of dots is no step in a path.

@@ -14,6 +14,7 @@ from rangefeed import aio
 class CountsTest(unittest.TestCase):
     def setUp(self) -> None:
         self.named: list[int] = []
+        self.deleted: set[str] = set()
         test = self
 
         class Node(BaseHTTPRequestHandler):
@@ -42,6 +43,7 @@ class CountsTest(unittest.TestCase):
 
             def do_DELETE(self) -> None:
                 """The request that is refused for its count has removed the consumer all the same."""
+                test.deleted.add(urlsplit(self.path).path)
                 self.counted(self.in_query(), 404, {"error": {"code": "not_found", "message": "none"}})
 
         server = HTTPServer(("127.0.0.1", 0), Node)
@@ -65,3 +67,7 @@ class CountsTest(unittest.TestCase):
 
         asyncio.run(use(aio.Client(self.address, silence=60)))
         self.assertEqual(self.named, [0, 3] * 3)
+
+    def test_a_name_of_dots_is_no_step_in_the_path(self) -> None:
+        rangefeed.Client(self.address, silence=60).delete_consumer("..")
+        self.assertEqual(self.deleted, {"/v1/consumers/%2E%2E"})

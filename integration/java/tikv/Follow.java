@@ -29,6 +29,7 @@ public final class Follow {
         case "snapshot" -> builder.snapshot();
         case "before" -> builder.before();
         case "hasty" -> builder.giveUpAfter(Duration.ZERO);
+        case "patient" -> builder.giveUpAfter(Duration.ofMillis(Long.MAX_VALUE));
         case "prefix" -> builder.prefix(option[1]);
         case "consumer" -> builder.consumer(option[1]);
         case "until" -> builder.until(Long.parseLong(option[1]));

@@ -73,8 +73,9 @@ final class CaptureNodes {
     if (connection instanceof HttpsURLConnection secure) {
       secure.setSSLSocketFactory(certs.read().getSocketFactory()); // Each time, so that renewed certificates are picked up.
     }
-    connection.setConnectTimeout(silenceMs);
-    connection.setReadTimeout(silenceMs);
+    int timeoutMs = failing == null ? silenceMs : (int) Math.min(silenceMs, Math.max(failing.leftMs(), SILENCE_MS));
+    connection.setConnectTimeout(timeoutMs);
+    connection.setReadTimeout(timeoutMs);
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Connection", "close");
     if (request.body != null) {

@@ -55,7 +55,7 @@ public final class Database implements AutoCloseable {
     List<String> addresses = Addresses.parse(control);
     Channels channels = new Channels(certs == null ? null : new Certs(certs));
     Control nodes = new Control(addresses, 0, channels::to);
-    Database db = new Database(new Cluster(nodes, giveUpAfter.toMillis()), channels::close);
+    Database db = new Database(new Cluster(nodes, Patience.msOf(giveUpAfter)), channels::close);
     try {
       db.now();
     } catch (RuntimeException failure) {

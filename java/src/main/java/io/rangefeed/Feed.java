@@ -31,7 +31,7 @@ public final class Feed implements AutoCloseable {
     private final List<String> addresses;
     private final Map<String, List<String>> query = new LinkedHashMap<>();
     private Certs certs;
-    private long giveUpMs = Long.MAX_VALUE / 2;
+    private long giveUpMs = Patience.FOR_EVER_MS;
 
     private Builder(List<String> addresses) {
       this.addresses = addresses;
@@ -45,7 +45,7 @@ public final class Feed implements AutoCloseable {
 
     /** Fails once no node has served for this long. By default it keeps trying. */
     public Builder giveUpAfter(Duration time) {
-      giveUpMs = time.toMillis();
+      giveUpMs = Patience.msOf(time);
       return this;
     }
 
@@ -343,6 +343,6 @@ public final class Feed implements AutoCloseable {
   }
 
   private static String escape(String text) {
-    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace(".", "%2E"); // A name of dots is no step in a path.
   }
 }

@@ -1,9 +1,14 @@
 package io.rangefeed;
 
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /** Paces the tries of one step. */
 final class Patience {
+  /** It can be added to the clock without overflow. */
+  static final long FOR_EVER_MS = Long.MAX_VALUE / 2;
+
   private static final long MAX_PAUSE_MS = 200;
 
   /** A request to a store has had no answer, and so may have taken effect. */
@@ -41,6 +46,15 @@ final class Patience {
   /** Allows no more tries. Any thread may call it. */
   void end() {
     until = Long.MIN_VALUE;
+  }
+
+  long leftMs() {
+    long now = millis();
+    return Math.max(until, now) - now;
+  }
+
+  static long msOf(Duration time) {
+    return Math.min(TimeUnit.MILLISECONDS.convert(time), FOR_EVER_MS);
   }
 
   static long millis() {
