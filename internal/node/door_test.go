@@ -376,6 +376,21 @@ func TestHTTPHeadersAndBodiesAreBounded(t *testing.T) {
 	eventually(t, "headers are charged before they end", func() bool { return n.limiter.clientBytes() > int64(10*len(unfinished)) })
 }
 
+// A reader takes a reply that is cut short for a failure of the node, and would ask again for ever.
+func TestTheRefusalOfAnOverlongRequestArrivesWhole(t *testing.T) {
+	n := start(t, Config{})
+	eventually(t, "the refusal is read to its end", func() bool {
+		c := connect(t, n)
+		defer c.Close()
+		fmt.Fprintf(c, "GET /healthz?prefix=%s HTTP/1.1\r\nHost: localhost\r\n\r\n", strings.Repeat("a", 2*maxHeaderBytes))
+		resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+		if err == nil {
+			_, err = io.ReadAll(resp.Body)
+		}
+		return err == nil && resp.StatusCode == http.StatusRequestHeaderFieldsTooLarge
+	})
+}
+
 // However many calls a flood has sent, few are runnable at once, and so the oracle's goroutines get their turns.
 func TestAFloodOfCallsWaitsInItsSockets(t *testing.T) {
 	const connections, calls, mostRunnable = 32, 500, 2000
