@@ -142,10 +142,13 @@ func turn(ctx context.Context, cfg config, name string, steady []*table, drains 
 	written := 0
 	for i, rate := range rates {
 		// Each live feed has a load of its own, so that the CPU is that feed's.
-		for way, ways := 0, 1; way < ways; way++ {
+		for way := 0; ; way++ {
 			feeds, err := sys.live(ctx)
 			if err != nil {
 				return err
+			}
+			if way == len(feeds) {
+				break
 			}
 			n := steadyWrites * transactions(rate, cfg.warmUp+cfg.measure)
 			figures, err := measureSteady(ctx, cfg, rate, sys, feeds[way], newChecklist(written, n))
@@ -153,7 +156,7 @@ func turn(ctx context.Context, cfg config, name string, steady []*table, drains 
 				return fmt.Errorf("%s at %d a second: %w", feeds[way].name, rate, err)
 			}
 			steady[i].add(feeds[way].name, figures)
-			written, ways = written+n, len(feeds)
+			written += n
 		}
 	}
 
