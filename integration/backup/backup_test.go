@@ -193,10 +193,10 @@ func TestARestoreThatFailsServesNobodyAndCanBeResumed(t *testing.T) {
 		t.Error("a feed was served from half a restore")
 	}
 
-	must(t, os.WriteFile(file, sound, 0o600))
 	killed := r.begin("restore", "--from", dir)
 	killed.awaitLine("loading rows")
 	killed.kill()
+	must(t, os.WriteFile(file, sound, 0o600)) // Only now, so that the command cannot have finished before a late kill.
 	last := r.begin("restore", "--from", dir)
 	last.awaitLine("restoring")
 	r.Stores[1].Kill()

@@ -45,9 +45,16 @@ func TestAMonthOldBackupIsRestoredOnceAndBackedUpAgainAtOnce(t *testing.T) {
 	t.Parallel()
 	r, next := start(t, cluster.Config{}), t.TempDir()
 	old := backupAt(t, r.now().Add(-30*24*time.Hour))
+	r.failToRestore(old)
+	for _, n := range r.Stores { // So the next command cannot finish, however late it is stopped.
+		n.Pause()
+	}
 	overtaken := r.begin("restore", "--from", old)
 	overtaken.awaitLine("msg=restoring")
 	must(t, overtaken.Process.Signal(syscall.SIGSTOP))
+	for _, n := range r.Stores {
+		n.Resume()
+	}
 	r.begin("restore", "--from", old).succeeds()
 
 	log := r.begin("sink", "backup", "--name", "log", "--to", next)
@@ -59,9 +66,7 @@ func TestAMonthOldBackupIsRestoredOnceAndBackedUpAgainAtOnce(t *testing.T) {
 	r.begin("backup", "check", "--from", next).succeeds()
 
 	must(t, overtaken.Process.Signal(syscall.SIGCONT))
-	if overtaken.Wait() != nil { // It succeeds if it had counted before it was stopped.
-		overtaken.fails(1, "another command has finished")
-	}
+	overtaken.fails(1, "another command has finished")
 	r.wantRows(r.now(), map[string]string{"a": "1", "b": "2"})
 }
 
