@@ -79,10 +79,13 @@ func (in *Ingestion) Add(row change.Change) error {
 	return err
 }
 
-// Ingest adds a finished ingestion to this store's replica, if [Host.Reach] allows. The rows
-// are durable once wait has returned, which may be called from any goroutine.
+// Ingest adds a finished ingestion to this store's replica, if [Host.Reach] allows and all members are ready, since the point
+// names only those that are. The rows are durable once wait has returned, which may be called from any goroutine.
 func (h *Host) Ingest(in *Ingestion, leader *pb.LeaderPoint) (_ *pb.LeaderPoint, wait func(), err error) {
-	if leader, err = h.Reach(in.span, leader); err != nil || in.bytes == 0 {
+	if leader, err = h.Reach(in.span, leader); err == nil && !leader.AllReady {
+		err = errors.New("a replica has ceased to be ready while the file was read")
+	}
+	if err != nil || in.bytes == 0 {
 		return leader, func() {}, err
 	}
 	if in.ts < h.clock.Horizon { // A row could outlive its delete.

@@ -120,5 +120,8 @@ func TestNotAllAreReadyToIngestWhileAReplicaIsAwayFullOrEmpty(t *testing.T) {
 		if leader, err := c.nodes[1].host.Reach(ingestedSpan, nil); err != nil || leader.AllReady || !slices.Contains(leader.Followers, 2) {
 			t.Errorf("with a replica that is %s, the leader stands at %v: %v", name, leader, err)
 		}
+		if _, err := c.nodes[1].ingest(c.now(), nil); err == nil || len(c.nodes[1].versions("row")) > 0 {
+			t.Errorf("the leader ingests rows that a replica which is %s would never get", name)
+		}
 	}
 }
