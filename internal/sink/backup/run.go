@@ -24,6 +24,14 @@ func Run(ctx context.Context, feed *client.Client, to *archive.Archive, cfg sink
 	if err == nil {
 		err = sink.Run(ctx, feed, destination{to, feed}, cfg)
 	}
+	return explainGap(err)
+}
+
+// explainGap gives the way forward from a gap. It drops the cluster's advice to accept a loss, which a log cannot do.
+func explainGap(err error) error {
+	if lost, ok := errors.AsType[*client.DataLostError](err); ok && len(lost.Losses) > 0 {
+		err = &client.DataLostError{Message: lost.Losses[0].String(), Losses: lost.Losses}
+	}
 	if isGap(err) {
 		return fmt.Errorf("%w. A log has no gaps, so this one ends here: start one under another --name, and then take a new backup", err)
 	}
