@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
@@ -12,26 +13,33 @@ import (
 const (
 	// renewAfter is the age at which a lease that is in use is renewed, so that no feed has to wait for it.
 	renewAfter = timeline.Lease / 5
-	// maxLeaseBytes is how much a feed sends before it needs a new lease, about what its socket holds.
-	maxLeaseBytes = 4 << 20
+	// maxQuestions may be under way, so that a lease outlasts answers that take most of its time.
+	maxQuestions = 4
+	// A feed needs a new lease after it has sent leaseBytes, about what its socket holds, and what it
+	// could have sent at leaseBytesPerSecond while control gave its last answer. So a slow control does not slow a feed.
+	leaseBytes, leaseBytesPerSecond = 4 << 20, 500 << 20
 )
 
 // A lease is the node's latest word from a quorum of control. The node's view has every timeline that had
-// begun when that was asked for. All feeds share it, so control is asked one question at a time.
+// begun when that was asked for. All feeds share it, so control is asked only a few questions at a time.
 type lease struct {
 	control Control
 	timeout time.Duration
 	ctx     context.Context
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
+	took    atomic.Int64 // A time.Duration, of the latest answer.
 
 	mu      sync.Mutex
 	askedAt time.Time
-	renewal chan struct{} // Nil unless a question is under way, at whose end it is closed.
+	// questions are under way, the latest since questionAt. ended is closed, and replaced, when one ends.
+	questions  int
+	questionAt time.Time
+	ended      chan struct{}
 }
 
 func newLease(control Control, timeout time.Duration) *lease {
-	l := &lease{control: control, timeout: timeout}
+	l := &lease{control: control, timeout: timeout, ended: make(chan struct{})}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	return l
 }
@@ -53,17 +61,17 @@ func (l *lease) await(ctx context.Context, since time.Time) error {
 			return errControlUnreachable
 		}
 		held := !l.askedAt.Before(since)
-		if l.renewal == nil && (!held || time.Since(l.askedAt) > renewAfter) {
-			l.renewal = make(chan struct{})
+		if !held && l.questions == 0 || time.Since(l.questionAt) > renewAfter && l.questions < maxQuestions {
+			l.questions, l.questionAt = l.questions+1, time.Now()
 			l.tasks.Go(l.renew)
 		}
-		renewal := l.renewal
+		ended := l.ended
 		l.mu.Unlock()
 		if held {
 			return nil
 		}
 		select {
-		case <-renewal:
+		case <-ended:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -80,11 +88,28 @@ func (l *lease) renew() {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err == nil {
+	if err == nil && askedAt.After(l.askedAt) {
 		l.askedAt = askedAt
+		l.took.Store(int64(min(time.Since(askedAt), timeline.Lease)))
 	}
-	close(l.renewal)
-	l.renewal = nil
+	close(l.ended)
+	l.questions, l.ended = l.questions-1, make(chan struct{})
+}
+
+// A leaseUse counts what one feed has sent, in halves of what a lease allows. A question that was asked
+// during one half serves for the next, so a feed that keeps up with the checkpoint never waits for an answer.
+type leaseUse struct {
+	lastBegan, began time.Time
+	bytes            int
+}
+
+// spend counts bytes that are about to be sent, and returns the time after which their lease must have been asked for.
+func (u *leaseUse) spend(bytes int, l *lease) time.Time {
+	if allowed := leaseBytes + int(leaseBytesPerSecond*time.Duration(l.took.Load()).Seconds()); u.bytes >= allowed/2 {
+		u.lastBegan, u.began, u.bytes = u.began, time.Now(), 0
+	}
+	u.bytes += bytes
+	return u.lastBegan
 }
 
 // confirm waits until r's timeline is known to have been current a moment ago, and no earlier than since.
