@@ -71,7 +71,7 @@ func main() {
 	flag.StringVar(&cfg.bin, "bin", "bin", "directory with the rangefeed and etcd binaries")
 	flag.StringVar(&cfg.jars, "jars", ".cache/integration/kafka", "directory with Kafka's jars")
 	flag.StringVar(&cfg.mongoBin, "mongo-bin", "", "directory with mongod and mongos (default: look in PATH)")
-	flag.DurationVar(&cfg.mongoNudge, "mongo-nudge", 10*time.Millisecond, "time between the notes that keep MongoDB's idle shards from delaying its stream")
+	flag.DurationVar(&cfg.mongoNudge, "mongo-nudge", 2*time.Millisecond, "time between the notes that keep MongoDB's idle shards from delaying its stream")
 	flag.IntVar(&cfg.lowRate, "low-rate", 30, "transactions offered a second in the light load")
 	flag.IntVar(&cfg.rate, "rate", 5000, "transactions offered a second in the heavy load, which MongoDB is spared")
 	flag.DurationVar(&cfg.warmUp, "warm-up", time.Second, "steady load that is checked but not measured")
