@@ -1,4 +1,4 @@
-# Comparing with etcd, PostgreSQL and Kafka
+# Comparing with MongoDB, etcd, PostgreSQL and Kafka
 
 **Problem.** Our own figures say nothing about whether someone should use Rangefeed rather than the feed that their
 database already has. And a comparison written by one side is easily tilted without meaning to.
@@ -34,3 +34,47 @@ etcd's whole path takes 3. Reading history from the stores costs 18 µs of CPU a
 been profiled.
 
 **Not done.** PostgreSQL with synchronous standbys, a network between the nodes, and each system's highest rate.
+
+## With two-phase commits
+
+These were the figures at `56dcc19`, at 5,000 transactions a second through TiKV's client, on 32 quiet cores where an fsync took 0.13 ms.
+Times are in milliseconds and CPU is in microseconds a change. Each is the median and range of three rounds of 4 s.
+
+| | Commit p50 | Commit p99 | Event p50 | Event p99 | Servers' CPU | Clients' CPU |
+|---|---|---|---|---|---|---|
+| Rangefeed, `order=key` | 11.9 (11.4–13.1) | 35.5 (25.5–103) | 16.2 (15.4–17.6) | 43.4 (33.8–136) | 489 (488–528) | 297 (288–338) |
+| Rangefeed, commit order | 11.3 (11.2–13.8) | 19.8 (19.3–29.5) | 29.3 (29.1–34.5) | 45.3 (42.8–59.0) | 490 (477–511) | 290 (285–318) |
+
+The key-order load was the first on a new cluster, which may be why its p99 varied so much.
+
+## MongoDB
+
+A trial at `ee6a5eae` raced nine stores against three shards of three members, on 32 quiet cores. At 30 transactions a second, the median from send to event
+was 26 ms (22–27) for Rangefeed, 889 (844–895) for MongoDB, and 40 (37–43) when MongoDB was nudged every 10 ms.
+The highest rates with a p99 under 250 ms were 8,192 transactions a second against 304. So the comparison gained a light load, which is the only one that MongoDB gets.
+It uses release 7.0.34, which did better under load than 8.0.23 and 8.3.7. The trial's search for peaks and its faults were not kept.
+
+**Tuning the peer changed the answer a third time.** With a nudge every 2 ms, MongoDB's median fell from 40 ms to 22, for twelve cores. That is now the default.
+We had aimed for a fivefold lead. Against the old setting, our 9.2 ms at 5,000 a second would have been 4.3 times sooner. Against the new one it is 2.4 times.
+
+## Where the time goes
+
+With sequenced commits (`9e126661`), p99 from send to event fell from 45 ms to 13.3. We wanted at most 25, and hoped to pass etcd's 7.6.
+To find the rest, we took out the deliberate waits one at a time. The builds alternated three times on 32 quiet cores, for 2 s each, at 5,000 a second in commit order.
+
+| Build | Commit p50 | Event p50 | Event p99 | Servers' CPU | Client's CPU |
+|---|---|---|---|---|---|
+| Unchanged | 7.4 (7.3–7.5) | 9.2 (9.1–9.3) | 13.3 (12.2–14.5) | 543 | 189 |
+| The client has one connection to a store, and TiKV's `basic` batching | 7.4 (7.3–7.5) | 9.2 (9.0–9.2) | 13.4 (12.8–14.5) | 506 | 145 |
+| Capture does not rest after a seal | 7.4 (7.3–7.4) | 8.5 (8.4–8.6) | 12.5 (12.3–15.5) | 540 | 189 |
+| The stores do not pace their turns | 5.6 (5.6–5.8) | 7.1 (7.1–7.3) | 10.9 (10.9–12.4) | 687 | 200 |
+| All three, and the oracle does not space its answers and fences | 5.1 (5.0–5.2) | 5.9 (5.7–5.9) | 10.4 (9.6–11.6) | 683 | 156 |
+
+Four fifths of the time is the commit. The stores' pacing costs 2.1 ms, capture's rest 0.7, and the oracle's spacing about 0.5. The client's batching costs nothing.
+Even with no waits, p99 stays above etcd's, so that goal needs fewer steps in a row and not shorter timers.
+
+None of these was adopted. Without pacing, the servers use 27% more CPU. Capture's rest protects it from hundreds of stores and readers, and its effect on p99 is within the spread.
+The client's change saves 23% of its CPU and is worth another look, but it has not been tried with large scans or in an overload, where one connection may hurt.
+
+The same run was to renew every table of the comparison. It lost them, because our new loop over a system's live feeds panicked on Kafka, which has none.
+We had tried that change only on Rangefeed and MongoDB.
