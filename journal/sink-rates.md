@@ -85,6 +85,23 @@ CPU and memory are the medians of the three builds' runs, in the same order. **T
 looks up and stores each change's previous value: [billing.md](billing.md#where-previous-values-come-from) has what we won back. The other two are as they were.
 `BenchmarkBacklog`, which checks every row, gave 109,000 and 60,000 for PostgreSQL at a load of 28. One transaction of 480 MB now peaks at 156 MiB, or 161 with the history.
 
+## Debezium's JSON
+
+The target is 80,000 changes for each second of the sink's CPU, or 12.5 µs a change. A record has about 2 kB of schema, and all of it was cleared, filled and collected as garbage.
+The sink now uses a block of records again once the broker has acknowledged them, and their receipts have been made.
+
+These runs drained one backlog of 500,000 changes of `BenchmarkBacklog`'s kind, with the first and third rows in turn. The sink shared three cores with the cluster and the broker, at loads of 200 to 400. They read nothing back.
+
+| | CPU, µs a change | Peak MiB |
+|---|---|---|
+| Before | 13.3, 13.7, 13.9 | 146 to 152 |
+| Before, with `GOGC=400` | 12.7 | 294 |
+| **Blocks are used again** | 12.3, 12.0, 12.7 | 147 to 159 |
+| Likewise, with `--compression snappy` | 8.7 | 152 |
+| Before, with `--compression zstd` | 22.2 | 162 |
+
+So the target is only just met. LZ4 now takes 40% of the CPU, and copying 18%. Snappy is cheaper, but LZ4 stays the default, since some readers install each codec separately, and an upgrade would stop those.
+
 ## Memory
 
 One transaction of 480 MB (`-bench OneTransaction -changes 30000 -value-bytes 16000`) peaked at 131 MiB into

@@ -55,6 +55,7 @@ func (rs *receipts) resume(committed []receipt, partitions int) {
 	rs.last, rs.latest = slices.Clone(rs.settled), nil
 }
 
+// acknowledged takes a record over, and releases it once its receipt has been made or is not needed.
 func (rs *receipts) acknowledged(r *kgo.Record) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
@@ -63,13 +64,17 @@ func (rs *receipts) acknowledged(r *kgo.Record) {
 	}
 	if rs.latest != nil && rs.latest.Partition != r.Partition {
 		rs.noteLatestLocked()
+	} else if rs.latest != nil {
+		release(rs.latest)
 	}
 	rs.latest = r
 }
 
 func (rs *receipts) noteLatestLocked() {
 	if rs.latest != nil {
-		rs.last[rs.latest.Partition], rs.latest = receiptOf(rs.latest), nil
+		rs.last[rs.latest.Partition] = receiptOf(rs.latest)
+		release(rs.latest)
+		rs.latest = nil
 	}
 }
 
