@@ -61,4 +61,7 @@ Besides the tests, three partitions and an edit of columns ran once against the 
 ## What real servers and readers refused
 
 - SeaweedFS takes only manifests with the names that Iceberg's library makes. So a file's partition and record, which sweeps need, are packed into a UUID.
+- When one client hangs up amid a request, SeaweedFS answers others with a 500. That failed a test of the standby, so the tests' own calls now try again, and Spark's stories run in turn.
+- In 150 s of kills, pauses and added columns, with three partitions and a `--retain` of 200 ms, the catalog lost one of 26 tags that it had accepted. Spark read the right rows from all the others.
+  We did not find whether that was its race between updates, or the expiry of the tag's snapshot. The protocol cannot make an update depend on there being no new tag.
 - PyIceberg cannot read manifests in Snappy without an extra package, so they are deflated.
