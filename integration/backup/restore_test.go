@@ -64,6 +64,8 @@ func TestAMonthOldBackupIsRestoredOnceAndBackedUpAgainAtOnce(t *testing.T) {
 	log.kill()
 	r.logUpToNow("log", next).succeeds()
 	r.begin("backup", "check", "--from", next).succeeds()
+	must(t, os.RemoveAll(next+"/log"))
+	r.begin("backup", "check", "--from", next).fails(1, "its last segments are missing")
 
 	must(t, overtaken.Process.Signal(syscall.SIGCONT))
 	overtaken.fails(1, "another command has finished")

@@ -1,6 +1,7 @@
 // Package archive reads and writes the files of a backup location. It needs no cluster.
 //
 //	cluster                         the one cluster that the location belongs to
+//	ends/NAME.PARTITION.OF/TS       that partition of a log has reached timestamp TS
 //	full/TS/begun                   a backup at timestamp TS has begun
 //	full/TS/data/XX/RANDOM          the rows of one span
 //	full/TS/progress/RANDOM         some spans that are done, while the backup is unfinished

@@ -17,6 +17,7 @@ type Contents struct {
 	Cluster uint64
 	Backups []Backup
 	Logs    []*Log
+	noted   notedEnd
 }
 
 // Contents reads the manifests and the segments, but no data.
@@ -25,6 +26,9 @@ func (a *Archive) Contents(ctx context.Context) (c Contents, err error) {
 		return c, err
 	}
 	if c.Backups, err = a.Backups(ctx); err != nil {
+		return c, err
+	}
+	if c.noted, err = a.furthestEnd(ctx); err != nil {
 		return c, err
 	}
 	c.Logs, err = a.Logs(ctx)
@@ -93,6 +97,9 @@ func (c Contents) obstacle(reached timestamp.TS) error {
 		case absent:
 			return fmt.Errorf("log %q has nothing of partition %d/%d", l.Name, partition, l.Partitions)
 		}
+	}
+	if c.noted.until > reached {
+		return fmt.Errorf("log %q had reached %s, and its last segments are missing", c.noted.log, Moment(c.noted.until))
 	}
 	return nil
 }

@@ -70,6 +70,26 @@ func TestLaterDataFilesShowThatTheLastSegmentsAreMissing(t *testing.T) {
 	r.wantRestore(11, "10 [1 m1] [11 11] 11")
 }
 
+func TestALogThatHasLostItsEndIsNoReasonToRestoreLess(t *testing.T) {
+	t.Parallel()
+	r := usual(t, 7)
+	for partition := range uint32(2) {
+		last, _, err := r.LastSegment(t.Context(), Slot{"log", partition})
+		must(t, err, r.NoteEnd(t.Context(), Slot{"log", partition}, last))
+		r.wantRestore(timestamp.Max, usualRestore)
+	}
+	for _, pattern := range []string{Slot{"log", 0}.segmentPath(3) + "*", "log"} {
+		lost, err := filepath.Glob(filepath.Join(r.dir, pattern))
+		for _, path := range lost {
+			must(t, err, os.RemoveAll(path))
+		}
+		r.wantRefusal(`log "log" had reached 14`)
+	}
+	r.wantRestore(10, "10 [1 m1] [] 10")
+	r.backUp(14)
+	r.wantRestore(timestamp.Max, "14 [1 m1] [] 14")
+}
+
 func TestAPartitionThatHasStoppedIsNoReasonToRestoreLess(t *testing.T) {
 	t.Parallel()
 	r, number, end := usual(t, 7), uint64(3), timestamp.TS(15)

@@ -164,14 +164,15 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err != nil {
 		return err
 	}
-	if err := w.to.WriteSegment(ctx, w.slot, w.number, &archive.Segment{
+	segment := &archive.Segment{
 		Cluster: cluster, Partition: w.slot.Partition, Partitions: w.session.Partition.Of,
 		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress,
-	}); err != nil {
+	}
+	if err := w.to.WriteSegment(ctx, w.slot, w.number, segment); err != nil {
 		return fmt.Errorf("create segment %d: %w", w.number, err)
 	}
 	w.cluster, w.timeline, w.number, w.reached, w.files = cluster, timeline, w.number+1, p.Checkpoint, nil
-	return nil
+	return w.to.NoteEnd(ctx, w.slot, segment)
 }
 
 // Place implements sink.Writer.
