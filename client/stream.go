@@ -54,6 +54,7 @@ type stream struct {
 	stuckFor     int         // Heartbeats since the last checkpoint or row.
 	ended        bool
 	lateness     lateness
+	delivery     delivery
 	hadRows      bool          // Since the last heartbeat.
 	probing      chan struct{} // Holds a token while other nodes are being asked.
 }
@@ -154,8 +155,9 @@ func (s *stream) explain(err error) error {
 
 func (s *stream) next() (Batch, error) {
 	for !s.ended {
+		began := time.Now()
 		m, err := s.receive()
-		if err != nil {
+		if s.delivery.waited += time.Since(began); err != nil {
 			return Batch{}, err
 		}
 		s.ended = m.GetEnd()
@@ -163,8 +165,8 @@ func (s *stream) next() (Batch, error) {
 		if s.hadRows || m.GetCheckpoint() != nil {
 			s.stuckFor = 0
 		}
-		if c := m.GetCheckpoint(); c != nil && !s.conn.snapshot && s.lateness.due(Timestamp(c.GetTs()), time.Now()) {
-			s.leaveIfTrailing()
+		if c := m.GetCheckpoint(); c != nil && !s.conn.snapshot {
+			s.noteCheckpoint(Timestamp(c.GetTs()))
 		}
 		if h := m.GetHeartbeat(); h != nil {
 			// A snapshot that brings rows needs nothing of the node's checkpoint.

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,16 +14,16 @@ const (
 	maxTwinPause = 5 * time.Second
 )
 
-var errTrailing = errors.New("the node's checkpoint trails that of another node of its shard")
+var errTrailing = errors.New("the node's checkpoints trail those of another node of its shard")
 
 // A lateness says when a stream should compare its node with the other nodes of that shard, its twins.
 // A stream whose checkpoints are as fresh as ever asks nothing, and so does one that is catching up.
 type lateness struct {
 	// leastAge is of any checkpoint on arrival. It includes the difference between the clocks.
-	leastAge time.Duration
-	seen     bool
-	pause    time.Duration
-	lookAt   time.Time
+	leastAge   time.Duration
+	seen, late bool
+	pause      time.Duration
+	lookAt     time.Time
 }
 
 // due notes a checkpoint's arrival, and reports whether to look at the twins now.
@@ -31,7 +32,7 @@ func (l *lateness) due(checkpoint Timestamp, now time.Time) bool {
 	if !l.seen || age < l.leastAge {
 		l.leastAge, l.seen = age, true
 	}
-	if age-l.leastAge < trailingBy {
+	if l.late = age-l.leastAge >= trailingBy; !l.late {
 		l.lookAt, l.pause = l.lookAt.Add(trailingBy-l.pause), trailingBy
 		return false
 	}
@@ -43,20 +44,64 @@ func (l *lateness) due(checkpoint Timestamp, now time.Time) bool {
 	return true
 }
 
-// leaveIfTrailing fails the stream if a twin is well ahead of its node. It compares what the nodes
-// say of themselves, so a slow reader, or a checkpoint that is late everywhere, causes no reconnect.
-func (s *stream) leaveIfTrailing() {
-	// All checkpoints may leap between two nodes' answers, but hardly twice in a row.
-	s.probe(errTrailing, func() bool { return s.trailsTwin() && s.trailsTwin() }) //nolint:staticcheck // Each call asks anew.
+// timely reports whether the latest checkpoint was.
+func (l *lateness) timely() bool { return !l.late }
+
+// A delivery follows how well a stream's link carries what its node has.
+type delivery struct {
+	checkpoint atomic.Uint64
+	// deficit is by how much that trailed a twin's at the last look. A timely checkpoint makes it zero.
+	deficit atomic.Int64
+	// The stream has waited so long for its node since the last look.
+	waited time.Duration
+	since  time.Time
 }
 
-func (s *stream) trailsTwin() bool {
-	trails := func(nodes []captureNode) bool {
-		own := slices.IndexFunc(nodes, func(n captureNode) bool { return n.address == s.address })
-		return own >= 0 && slices.ContainsFunc(nodes, func(n captureNode) bool {
-			return n.shard == nodes[own].shard && n.timeline == nodes[own].timeline && !n.suspect && n.checkpoint > nodes[own].checkpoint.Add(trailingBy)
-		})
+// noteCheckpoint fails the stream if checkpoints have become late, and a twin would do better.
+// A slow reader, or a checkpoint that is late everywhere, causes no reconnect.
+func (s *stream) noteCheckpoint(checkpoint Timestamp) {
+	d, now := &s.delivery, time.Now()
+	d.checkpoint.Store(uint64(checkpoint))
+	due := s.lateness.due(checkpoint, now)
+	starved := d.waited > now.Sub(d.since)*3/4
+	if s.lateness.timely() {
+		d.deficit.Store(0)
+	} else if !due {
+		return
 	}
-	nodes, _ := s.conn.client.survey(s.ctx, s.conn.keys, s.conn.silence, trails)
-	return trails(nodes)
+	if d.waited, d.since = 0, now; due {
+		s.probe(errTrailing, func() bool { return s.trailsTwin(starved) })
+	}
+}
+
+// trailsTwin reports whether the node is well behind a twin, or sends so slowly that a starved reader falls further behind.
+func (s *stream) trailsTwin(starved bool) bool {
+	own, twin := s.compareWithTwins()
+	if twin == 0 {
+		return false
+	}
+	deficit := twin.Sub(Timestamp(s.delivery.checkpoint.Load()))
+	if before := time.Duration(s.delivery.deficit.Swap(int64(deficit))); starved && before > behindBy && deficit > before {
+		return true
+	}
+	if twin > own.Add(trailingBy) { // All checkpoints may leap between two nodes' answers, but hardly twice in a row.
+		own, twin = s.compareWithTwins()
+	}
+	return twin > own.Add(trailingBy)
+}
+
+// compareWithTwins returns the checkpoints of the stream's node and of its best twin, or zeros unless both answer.
+func (s *stream) compareWithTwins() (own, twin Timestamp) {
+	compare := func(nodes []captureNode) bool {
+		i := slices.IndexFunc(nodes, func(n captureNode) bool { return n.address == s.address })
+		for _, n := range nodes {
+			if i >= 0 && n.address != s.address && n.shard == nodes[i].shard && n.timeline == nodes[i].timeline && !n.suspect {
+				own, twin = nodes[i].checkpoint, max(twin, n.checkpoint)
+			}
+		}
+		return twin != 0
+	}
+	nodes, _ := s.conn.client.survey(s.ctx, s.conn.keys, s.conn.silence, compare)
+	compare(nodes)
+	return own, twin
 }

@@ -60,8 +60,17 @@ func (n pacedNode) Read(_ *pb.FeedRequest, stream pb.Feed_ReadServer) error {
 
 func TestAStreamLeavesANodeThatAdvancesMoreSlowlyThanItsTwin(t *testing.T) {
 	t.Parallel()
+	leaveForTwin(t, 0.5)
+}
+
+func TestAStreamLeavesANodeThatKeepsUpButSendsTooSlowly(t *testing.T) {
+	t.Parallel()
+	leaveForTwin(t, 1)
+}
+
+func leaveForTwin(t *testing.T, ownShare float64) {
 	var addresses []string
-	for _, share := range []float64{0.5, 1} {
+	for _, share := range []float64{ownShare, 1} {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
