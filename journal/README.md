@@ -34,7 +34,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [the-default-commit-protocol](the-default-commit-protocol.md): which protocol is the default and why; sessions, `kv.Connect` and the ids of `/v1/txn`.
 - [python-and-java-writers](python-and-java-writers.md): moving both to the commit call, with timings, and the Java module's design.
 - [store-cpu](store-cpu.md): what a commit costs a store, where the tail of the lag came from, and what limits the peak.
-- [peak](peak.md): what sequenced commits cost, what limits their peak, and what is known of the fall in an overload.
+- [peak](peak.md): what sequenced commits cost, why whole minutes at 50,000 a second failed, and what limits the peak now.
+- [limiting-to-what-is-carried](limiting-to-what-is-carried.md): why sequenced commits have twice the window, and a limiter that was not kept.
+- [sequenced-at-size](sequenced-at-size.md): 400 and 1,000 stores on separate machines, three bugs that they found, and an overload that is still open.
 - [tracing-the-tail](tracing-the-tail.md): what each checkpoint waited for, a store that capture misses, and what keeps a large cluster busy.
 - [quiet-cluster](quiet-cluster.md): what an idle store did, and why less is safe.
 
@@ -90,10 +92,12 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [withholding](withholding.md): where fields are omitted or masked and rows filtered, and how billing is still audited.
 - [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
 - [standby-sinks](standby-sinks.md): how a second copy of a sink knows when to take over.
+- [iceberg](iceberg.md): why a log and not the catalog decides a commit, how tables are compacted, and what a change costs.
 - [webhooks](webhooks.md): why a webhook's batches go through an outbox.
 
 ## Stores that hold more than their memory
 
+- [shared-scans](shared-scans.md): how partitions share one scan, and what limits a snapshot of twelve stores.
 - [parked-reads](parked-reads.md): the loop never reads the disk, and Bloom filters as properties of blocks.
 - [collection](collection.md): collection follows the garbage.
 - [full-stores](full-stores.md): a full store's files.
@@ -102,6 +106,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 ## Operating
 
+- [recovery](recovery.md): recovering ranges and control from lost quorums, and moving a control node.
+- [restore-by-ingestion](restore-by-ingestion.md): how each replica ingests a backup's files outside Raft.
 - [tls-and-roles](tls-and-roles.md): one port, one table of who may call what, and the cost of TLS.
 - [hostile-clients](hostile-clients.md): what one client could do to a control or capture node, and what stops it.
 - [stuck-nodes](stuck-nodes.md): a node whose disk or loop hangs plays dead.

@@ -74,4 +74,4 @@ The next thing to try is to send each relay's chunks to the same copysets every 
 
 That run then committed nothing for 20 s, while the stores were mostly idle and `bench` was busy. Its 16 generators loaded the directory and dialled the stores only after the clock had started. They now do so before.
 **That was not enough.** With only 3,000 ranges, 400 stores then carried about 60 sequenced commits a second of the 2,000 offered, on a machine that lost an eighth of its time to the host.
-We have not found why, and have tried neither two-phase commits nor the earlier two series of fences at that size.
+[That was a collapse](sequenced-at-size.md#first-on-32-cores).
