@@ -82,7 +82,7 @@ In the fifth run the median commit took 0.4 s at first, 1.2 s after 12 s, and 12
 The fourth run had the same machines and nearly the same code, and did not tip over, so that layout has no margin.
 
 - **The generators were at their limit.** They were saturated in two seconds of five, and their hosts were 79% busy, with the tunnels at 70%. We suspect that the queue began there, and have not shown it.
-- **Shedding gave no relief.** `client/kv` refuses a shed transaction by itself. The generator sends it to the stores, as TiKV's clients do, and tries again twice a second for ten seconds.
+- **Shedding gave no relief.** `client/kv` holds its shed transactions, so that about 2,000 come again each second. The generator does not, and tries each at least twice a second for ten seconds.
   That made 1.1 million refusals a second, or twice the packets of the whole load, on a network whose limit is packets.
 - **A frozen oracle held the checkpoint for 14 s** in that overload. A store that had asked for thousands of keys was barred from all look-ups for up to 9 s, which may be why. That wait now has a bound.
 
