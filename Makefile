@@ -29,7 +29,7 @@ test-in-process:
 per-core = $(shell echo $$(($(1) * $$(nproc) / 32)))
 test-some-seeds:
 	go test -timeout 30m ./internal/lab/sim -seeds $(call per-core,2000) -pebble-seeds $(call per-core,200) \
-		-churn-seeds $(call per-core,200) -swap-seeds $(call per-core,100) -plaintext-seeds $(call per-core,250)
+		-churn-seeds $(call per-core,200) -swap-seeds $(call per-core,100) -large-seeds $(call per-core,100) -plaintext-seeds $(call per-core,250)
 
 # The race detector needs cgo, and so a C compiler. The packages that take longest start first.
 test-race:

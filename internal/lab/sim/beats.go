@@ -61,6 +61,10 @@ func (b *beats) plan() {
 		}
 		b.waiting = nil
 		b.plan()
+		if o := b.w.office; b.w.idleStores > 0 && !b.w.control.down {
+			o.sequencer.SetBeat(b.fence)
+			o.step()
+		}
 	})
 }
 
@@ -77,6 +81,9 @@ type pulse struct {
 
 func (p *process) startPulse() {
 	p.follows, p.lastTick = p.w.beats != nil && (p.w.healed || !p.w.oneIn(8)), p.w.now
+	if p.w.idleStores > 0 {
+		p.host.SetClusterSize(p.w.idleStores)
+	}
 	p.planTick(0)
 	p.keepAsking()
 }
@@ -114,7 +121,7 @@ func (p *process) sendFence(fence timestamp.TS, pace pb.Pace, next time.Duration
 	p.after(p.w.latency(), func() {
 		p.fencing, p.asked = false, pace
 		p.host.Fence(fence)
-		p.host.SetFenceGap(next)
+		p.host.SetFenceGap(next + beat.Allowance(p.w.idleStores))
 		if p.follows {
 			p.askForFence()
 		}

@@ -24,6 +24,9 @@ type office struct {
 func (w *world) newOffice() *office {
 	o := &office{w: w}
 	o.sequencer = sequence.NewSequencer[*session](o)
+	for range w.idleStores {
+		o.sequencer.Open(&session{})
+	}
 	return o
 }
 
@@ -58,6 +61,10 @@ func (o *office) Take(count uint32) (last timestamp.TS, ok bool) {
 func (o *office) step() {
 	w := o.w
 	again := o.sequencer.Step(w.now, (*session).sendDown)
+	if stamps := o.sequencer.Unfenced(); stamps > 0 && !o.deposed() {
+		w.count("stamps that wait for a beat", stamps)
+		w.beats.change(func() { w.beats.schedule.Stamped(stamps) })
+	}
 	if at := w.now + again; again > 0 && (o.stepAt == 0 || at < o.stepAt) {
 		o.stepAt = at
 		w.after(again, func() {
@@ -71,7 +78,7 @@ func (o *office) step() {
 
 // A session is one store's connection to one office. It keeps order both ways.
 type session struct {
-	p            *process
+	p            *process // Nil for an idle store.
 	office       *office
 	upAt, downAt time.Duration
 	closed       bool
@@ -113,6 +120,9 @@ func (s *session) Send(m *sequence.Up) {
 }
 
 func (s *session) sendDown(m *sequence.Down) {
+	if s.p == nil {
+		return
+	}
 	for _, a := range m.Answers {
 		if a.Commit != 0 {
 			s.p.w.stamps[s.starts[a.Ticket]] = a.Commit

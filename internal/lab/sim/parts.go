@@ -22,14 +22,28 @@ type sequencing struct {
 	stamps map[timestamp.TS]timestamp.TS // By start.
 	voted  map[sequence.Part]bool
 	sent   []*sequenced
+	// idleStores are further stores that have a session, but no ranges. They give the run the pace and the fences of a large cluster.
+	idleStores int
 }
 
 // mixProtocols has half of a run's transactions sent in parts, on two seeds of three.
 func (w *world) mixProtocols(seed uint64) {
-	if seed%3 == 0 {
-		return
+	if seed%3 != 0 {
+		w.startSequencing(0)
 	}
-	w.sequencing = sequencing{office: w.newOffice(), stamps: map[timestamp.TS]timestamp.TS{}, voted: map[sequence.Part]bool{}}
+}
+
+func (w *world) startSequencing(idleStores int) {
+	w.sequencing = sequencing{stamps: map[timestamp.TS]timestamp.TS{}, voted: map[sequence.Part]bool{}, idleStores: idleStores}
+	w.office = w.newOffice()
+}
+
+// RunAmongManyStores is [Run] in a cluster so large that the sequencer makes no fences, and repeats the beats instead.
+// At the smallest size it changes between the two ways whenever a session opens or breaks.
+func RunAmongManyStores(seed uint64, logf func(format string, args ...any)) Result {
+	w := newWorld(seed, logf)
+	w.startSequencing(pick(w, 29, 100, 400))
+	return w.run()
 }
 
 // partKinds are the ways in which a writer of parts behaves, the common ones repeated.
