@@ -124,3 +124,23 @@ func TestStoresHearAtTheNextBeatThatTheOracleIsDeposed(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAStoreThatHasTheLatestBeatHurriesTheNext(t *testing.T) {
+	runHub(t, func(t *testing.T, h *Hub, _ *atomic.Bool) {
+		fence, _ := await(h.Next(0))
+		h.Hurry(pb.Pace_PACE_BUSY, fence-1)
+		fence, ignored := await(h.Next(fence))
+		h.Hurry(pb.Pace_PACE_BUSY, fence)
+		if _, heeded := await(h.Next(fence)); ignored != RestGap || heeded != Gap(pb.Pace_PACE_BUSY, 100) {
+			t.Errorf("the next beat took %s for a store that was behind, and %s for one that was not", ignored, heeded)
+		}
+	})
+}
+
+func TestPatienceGrowsOnlyInALargeClusterAndOnlyToASecond(t *testing.T) {
+	for stores, millis := range map[int]int{0: 150, 3: 150, 100: 150, 400: 600, 1000: 1000, 10_000: 1000} {
+		if want := time.Duration(millis) * time.Millisecond; Patience(stores) != want || Allowance(stores) != want-Patience(3) {
+			t.Errorf("%d stores have a patience of %s and an allowance of %s", stores, Patience(stores), Allowance(stores))
+		}
+	}
+}

@@ -48,7 +48,7 @@ func newWorld(t testing.TB, stores int) *world {
 	w := &world{t: t, now: time.Hour, last: 1 << 20}
 	w.q = NewSequencer[int](w)
 	for i := range stores {
-		w.stores = append(w.stores, &store{answers: map[Part]timestamp.TS{}})
+		w.stores = append(w.stores, &store{Session: Session[Part]{Stores: stores}, answers: map[Part]timestamp.TS{}})
 		w.stores[i].Open(w.now)
 		w.q.Open(i)
 	}
