@@ -106,18 +106,23 @@ func TestTheFeedGoesOnAcrossABrokenLinkBetweenUnevenRacks(t *testing.T) {
 func TestACaptureNodeThatMissesALeaderBlamesTheLinkUntilThatStoreDies(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 2})
 	id := s.storeID(s.Stores[0])
-	s.place(`transfer {"key":"a","to":%d}`, id)
-	sever(rig, namesOf(s.Captures[:1]), namesOf(s.Stores[:1]))
 	link := fmt.Sprintf("between capture node %s and store %d", s.Captures[0].Addr(), id)
-	// After a stall of the machine, another cause may be given for a moment.
-	s.awaitStatus(s.Controls[0], "status names the link, and blames it for the checkpoint", func(status *client.ClusterStatus) bool {
-		return strings.Contains(status.DescribeLinks(), link) && slices.ContainsFunc(status.Captures, func(c client.CaptureStatus) bool {
+	mend := func() {}
+	// After a stall of the machine, another cause may be given for a moment. The link is then mended, and cut again.
+	s.eventually("the first status that names the link blames it, and so does the next heartbeat", func() bool {
+		mend()
+		s.awaitStatus(s.Controls[0], "all is well", func(status *client.ClusterStatus) bool { return status.Ready && len(status.BrokenLinks) == 0 })
+		s.place(`transfer {"key":"a","to":%d}`, id)
+		mend = sever(rig, namesOf(s.Captures[:1]), namesOf(s.Stores[:1]))
+		blamed := slices.ContainsFunc(s.awaitLink(s.Controls[0], link).Captures, func(c client.CaptureStatus) bool {
+			t.Logf("status says that %s is held by %+v", c.Address, c.HeldBy)
 			return c.Address == s.Captures[0].Addr() && c.HeldBy != nil && c.HeldBy.Cause == "broken_link" && c.HeldBy.Store == uint64(id)
 		})
-	})
-	feed := s.feed("from=%d", s.now())
-	s.eventually("a heartbeat blames the link", func() bool {
-		h := feed.await("heartbeat").HeldBy
+		if !blamed {
+			return false
+		}
+		h := s.feed("from=%d", s.now()).await("heartbeat").HeldBy
+		t.Logf("a heartbeat says that the checkpoint is held by %+v", h)
 		return h != nil && h.Cause == "broken_link" && h.Store == id
 	})
 	s.eventually("the page names the link", func() bool { return strings.Contains(s.text(s.control, "/overview"), link) })
