@@ -194,6 +194,27 @@ func TestASequencedCommitIsAppliedOnceWhateverBecomesOfItsParts(t *testing.T) {
 	}
 }
 
+func TestDropsLeadToTwoPhasesUnlessOtherWritersAreTheirCause(t *testing.T) {
+	s := startSite(t, cluster.Config{})
+	succeed(t, s.admin.Split(t.Context(), []byte("b")))
+	for _, contended := range []bool{false, true} {
+		var drops atomic.Int64
+		db, secondPhases := s.connect(t, kv.Sequenced, func(part *kvrpcpb.PrewriteRequest, _ sending) (*tikvrpc.Response, error) {
+			reply := &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: sequence.Dropped}}}
+			if drops.Add(1) > 14 {
+				reply = &kvrpcpb.PrewriteResponse{OnePcCommitTs: part.StartVersion + 1}
+			} else if contended && part.PrimaryLock[0] == 'a' {
+				reply.Errors = append(reply.Errors, &kvrpcpb.KeyError{Retryable: sequence.Contended})
+			}
+			return &tikvrpc.Response{Resp: reply}, nil
+		})
+		_, err := db.Write(t.Context(), puts("1", "a", "z")...)
+		if succeed(t, err); contended != (secondPhases.Load() == 0) {
+			t.Errorf("contended is %t, and %d parts were followed by %d two-phase commit requests", contended, drops.Load(), secondPhases.Load())
+		}
+	}
+}
+
 func TestAnUnknownOutcomeCanBeResolvedLater(t *testing.T) {
 	s := startSite(t, cluster.Config{})
 	for _, how := range []kv.Protocol{kv.Sequenced, kv.TwoPhase} {

@@ -46,6 +46,8 @@ type verdict struct {
 	err    error
 	// unknown says that the attempt may have committed in spite of err.
 	unknown bool
+	// contended says that other writers of a key were the cause of a drop.
+	contended bool
 }
 
 // commit makes attempts until one commits or meets a lasting obstacle. The first has the given start, unless that is zero.
@@ -71,6 +73,7 @@ func (c oneCall) commit(ctx context.Context, start Timestamp) (_ Timestamp, err 
 			if _, err := c.db.stock.GetLockResolver().ResolveLocks(newBackoff(ctx), uint64(start), v.locks); err != nil {
 				return 0, withEnd(ctx, err)
 			}
+		case v.contended && time.Since(began) < maxBackoff: // See [sequence.Contended].
 		default:
 			setbacks++
 		}
@@ -130,6 +133,7 @@ func (a attempt) sendAll(ctx context.Context, parts [][]*kvrpcpb.Mutation) verdi
 			return v
 		}
 		all.locks, all.err, all.unknown = append(all.locks, v.locks...), cmp.Or(all.err, v.err), all.unknown && v.unknown
+		all.contended = all.contended || v.contended
 	}
 	return all
 }
@@ -178,7 +182,7 @@ func verdictOf(reply *kvrpcpb.PrewriteResponse) (v verdict, final bool) {
 	for _, refusal := range reply.Errors {
 		switch {
 		case refusal.Retryable == sequence.Dropped:
-			return verdict{}, true
+			return verdict{contended: reply.Errors[len(reply.Errors)-1].Retryable == sequence.Contended}, true
 		case refusal.Retryable == sequence.Unavailable:
 		case refusal.Locked != nil:
 			v.locks = append(v.locks, txnlock.NewLock(refusal.Locked))

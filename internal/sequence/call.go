@@ -28,6 +28,9 @@ const (
 const (
 	// Dropped says that the transaction has not committed and never will, for no fault of its own.
 	Dropped = "the transaction was dropped before all its parts were locked: send it again with a new start timestamp"
+	// Contended may follow Dropped, as a second error. Such a drop is no reason to commit in two phases:
+	// those would lock the key for one writer at a time, and so have more of its writers dropped.
+	Contended = "other writers have one of its keys"
 	// Unavailable says that the store takes no parts at present.
 	Unavailable = "this store takes no sequenced commits now: commit in two phases with a new start timestamp"
 )

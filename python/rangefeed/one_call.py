@@ -18,6 +18,7 @@ _MAX_PARTS, _MAX_PART_KEYS, _MAX_PART_BYTES = 64, 512, 128 << 10
 _MAX_DROPS = 5
 """After so many attempts it is left to two phases, which wait for a slow range for as long as it takes."""
 _DROPPED, _NOT_TAKEN = "the transaction was dropped", "this store takes no sequenced commits"
+_CONTENDED = "other writers have one of its keys"
 
 
 @dataclass(frozen=True)
@@ -122,7 +123,7 @@ def _verdict_of(reply: Message) -> tuple[_Verdict, bool]:
     verdict = _Again("the store has given no outcome")
     for error in reply.messages(2):
         if error.text(RETRYABLE).startswith(_DROPPED):
-            return _Again(describe(error)), True
+            return _Again(describe(error), reply.messages(2)[-1].text(RETRYABLE).startswith(_CONTENDED)), True
         if not error.has(LOCKED) and not error.text(RETRYABLE).startswith(_NOT_TAKEN):
             return Aborted(describe(error), retryable=not error.has(ABORT)), False
         verdict = _Again(describe(error), error.has(LOCKED))

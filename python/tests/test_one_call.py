@@ -16,6 +16,7 @@ def refusal(field: int, content: bytes) -> bytes:
 
 COMMITTED = pack([(4, 500)])
 DROPPED = refusal(2, b"the transaction was dropped before all its parts were locked")
+CONTENDED = DROPPED + refusal(2, b"other writers have one of its keys")
 NOT_TAKEN = refusal(2, b"this store takes no sequenced commits now")
 OVERLOADED = refusal(2, b"overloaded")
 LOCKED = refusal(1, pack([(2, 7)]))
@@ -103,6 +104,10 @@ class OneCall(unittest.TestCase):
     def test_two_phases_follow_five_drops_under_the_timestamp_of_the_reads(self) -> None:
         db = Scripted(left=[DROPPED] * 5)
         self.assertEqual((db.writing("a").commit(), db.calls[5:]), (106, ["Prewrite 100", "Commit 106"]))
+
+    def test_drops_for_other_writers_do_not_lead_to_two_phases(self) -> None:
+        db = Scripted(left=[CONTENDED] * 6 + [COMMITTED], right=[DROPPED] * 6 + [COMMITTED])
+        self.assertEqual(db.write({"a": "v", "z": "v"}), 500)
 
     def test_the_cluster_and_the_limits_choose_the_protocol(self) -> None:
         for protocol, writes, first in [

@@ -53,7 +53,7 @@ func (c *Client) partAnswered(call *call, a answer) {
 		switch why := r.GetRetryable(); why {
 		case "":
 			c.clearIfStale(r.GetLocked(), t.start)
-		case sequence.Dropped:
+		case sequence.Dropped, sequence.Contended:
 			dropped = true
 		case sequence.Unavailable:
 			t.sessionless = true

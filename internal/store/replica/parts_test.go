@@ -443,7 +443,11 @@ func TestABlindPartThatGivesWayIsBarred(t *testing.T) {
 	tx := c.blind("a", "z")
 	younger := c.inParts("a")
 	a := younger.vote(0)
-	c.expectOutcome(c.left.submit(tx.part(0)), 0)
+	loser := c.left.submit(tx.part(0))
+	c.expectOutcome(loser, 0)
+	if told := c.replyTo(loser).Errors; told[len(told)-1].Retryable != sequence.Contended {
+		t.Errorf("the part was told %v, which does not name the cause", told)
+	}
 	younger.stamp(c.left, 0, 0)
 	c.expectOutcome(a, 0)
 	if c.expectOutcome(c.left.submit(tx.part(0)), 0); tx.ticket(c.left, 0) >= 0 {

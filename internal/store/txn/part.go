@@ -135,8 +135,12 @@ func Dropped() *kvrpcpb.PrewriteResponse { return refusePart(sequence.Dropped) }
 // Unavailable returns the reply to a part that the store cannot vote for.
 func Unavailable() *kvrpcpb.PrewriteResponse { return refusePart(sequence.Unavailable) }
 
-func refusePart(why string) *kvrpcpb.PrewriteResponse {
-	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: why}}}
+func refusePart(reasons ...string) *kvrpcpb.PrewriteResponse {
+	reply := &kvrpcpb.PrewriteResponse{}
+	for _, why := range reasons {
+		reply.Errors = append(reply.Errors, &kvrpcpb.KeyError{Retryable: why})
+	}
+	return reply
 }
 
 func committedAt(stamp timestamp.TS) *kvrpcpb.PrewriteResponse {
@@ -236,7 +240,7 @@ func (r *Range) queue(p *Part, locks []*lock) Outcome {
 	out := r.contend(p.req, locks)
 	if reply, _ := out.Reply.(*kvrpcpb.PrewriteResponse); reply != nil && (reply.Errors[0].Conflict != nil || locks[0].holder.Sequenced()) {
 		// That reply is final, and another copy of the part may be on its way.
-		return Outcome{Reply: Dropped(), Effects: r.forbidAnchor(timestamp.TS(p.req.StartVersion), p.req.PrimaryLock), Lost: out.Lost}
+		return Outcome{Reply: refusePart(sequence.Dropped, sequence.Contended), Effects: r.forbidAnchor(timestamp.TS(p.req.StartVersion), p.req.PrimaryLock), Lost: out.Lost}
 	}
 	return out
 }

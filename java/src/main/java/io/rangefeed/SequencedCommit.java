@@ -23,9 +23,10 @@ final class SequencedCommit {
   private static final int MAX_DROPS = 5;
 
   private static final String DROPPED_TEXT = "the transaction was dropped", NOT_TAKEN_TEXT = "this store takes no sequenced commits";
+  private static final String CONTENDED_TEXT = "other writers have one of its keys";
 
   /** What a part has found out about its attempt. Of several parts, the one that is listed last here counts. */
-  private enum Finding { UNKNOWN, NOT_TAKEN, DROPPED, LOCKED, ABORTED, COMMITTED }
+  private enum Finding { UNKNOWN, NOT_TAKEN, DROPPED, CONTENDED, LOCKED, ABORTED, COMMITTED }
 
   private record Verdict(Finding finding, String why, long commitTs, Aborted abort) {
     Verdict(Finding finding, Object why) {
@@ -75,7 +76,7 @@ final class SequencedCommit {
           }
           case ABORTED -> throw verdict.abort;
           case UNKNOWN -> throw unknown(verdict.why, null);
-          case LOCKED -> {}
+          case CONTENDED, LOCKED -> {}
           case DROPPED, NOT_TAKEN -> drops++;
         }
         inDoubt = null;
@@ -144,7 +145,7 @@ final class SequencedCommit {
       try {
         for (; ; writes = List.of()) {
           Verdict verdict = verdictOf(cluster.call(anchor, patience, PrewriteResponse::getRegionError, this::send));
-          if (!patience.lost || verdict.finding == Finding.COMMITTED || verdict.finding == Finding.DROPPED) {
+          if (!patience.lost || verdict.finding == Finding.COMMITTED || verdict.finding == Finding.DROPPED || verdict.finding == Finding.CONTENDED) {
             return verdict;
           }
           // This copy was refused, but an earlier one may have been locked. Only a cancel can tell.
@@ -175,7 +176,8 @@ final class SequencedCommit {
     Verdict verdict = new Verdict(Finding.NOT_TAKEN, NOT_TAKEN_TEXT);
     for (KeyError error : reply.getErrorsList()) {
       if (error.getRetryable().startsWith(DROPPED_TEXT)) {
-        return new Verdict(Finding.DROPPED, error.getRetryable());
+        boolean contended = reply.getErrors(reply.getErrorsCount() - 1).getRetryable().startsWith(CONTENDED_TEXT);
+        return new Verdict(contended ? Finding.CONTENDED : Finding.DROPPED, error.getRetryable());
       } else if (error.hasLocked()) {
         verdict = new Verdict(Finding.LOCKED, error);
       } else if (!error.getRetryable().startsWith(NOT_TAKEN_TEXT)) {
