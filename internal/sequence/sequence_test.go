@@ -298,15 +298,16 @@ func TestAStoreSendsNoMoreThanItsWindowAndRefusesFurtherParts(t *testing.T) {
 	}
 }
 
-// Each store gets eight windows of parts a second, and a transaction's second part comes 10 ms after its first.
+// Each store gets 24 windows of parts a second, and a transaction's second part comes 30 ms after its first.
 func TestCommitsResumeOnceFullWindowsHaveNoOtherCause(t *testing.T) {
-	const stores, stall, calm, end = 8, 500, 1500, 3000 // In milliseconds.
+	const stores, stall, calm, end = 8, 200, 1200, 3000 // In milliseconds.
+	const perMilli = 3 * stores
 	w, dice := newWorld(t, stores), rand.New(rand.NewPCG(1, 1))
 	w.window = minWindow
 	for ms := range timestamp.TS(end) {
 		w.deposed = ms < stall
-		for k := range timestamp.TS(stores) {
-			for _, p := range []Part{part((ms+10)*stores+k, 0, 2), part(ms*stores+k, 1, 2)} {
+		for k := range timestamp.TS(perMilli) {
+			for _, p := range []Part{part((ms+30)*perMilli+k, 0, 2), part(ms*perMilli+k, 1, 2)} {
 				if i := dice.IntN(stores); w.stores[i].Admit(w.now) == nil {
 					w.vote(i, p)
 				} else {
@@ -319,12 +320,12 @@ func TestCommitsResumeOnceFullWindowsHaveNoOtherCause(t *testing.T) {
 	stamped := 0
 	for _, s := range w.stores {
 		for p, commit := range s.answers {
-			if p.Start >= calm*stores && commit != 0 {
+			if p.Start >= calm*perMilli && commit != 0 {
 				stamped++
 			}
 		}
 	}
-	if offered := 2 * stores * (end - calm); stamped < offered*95/100 {
+	if offered := 2 * perMilli * (end - calm); stamped < offered*95/100 {
 		t.Errorf("from a second after the stall, %d of %d parts were stamped", stamped, offered)
 	}
 }
