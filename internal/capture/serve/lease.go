@@ -52,8 +52,11 @@ func (l *lease) close() {
 	l.tasks.Wait()
 }
 
-// await returns once control has answered a question that was asked at or after since.
+// await returns once control has answered a question that was asked at or after since, and at most [timeline.Lease] before the call.
 func (l *lease) await(ctx context.Context, since time.Time) error {
+	if oldest := time.Now().Add(-timeline.Lease); since.Before(oldest) {
+		since = oldest
+	}
 	for {
 		l.mu.Lock()
 		if l.ctx.Err() != nil {
@@ -115,9 +118,6 @@ func (u *leaseUse) spend(bytes int, l *lease) time.Time {
 // confirm waits until r's timeline is known to have been current a moment ago, and no earlier than since.
 // No store that was restored has served by then.
 func (s *Server) confirm(ctx context.Context, r *request, since time.Time) error {
-	if oldest := time.Now().Add(-timeline.Lease); since.Before(oldest) {
-		since = oldest
-	}
 	if err := s.lease.await(ctx, since); err != nil {
 		return err
 	}
