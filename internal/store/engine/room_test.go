@@ -3,7 +3,6 @@ package engine
 import (
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -28,6 +27,9 @@ func newSmallDisk(files *vfs.MemFS, size uint64) *smallDisk {
 	d.FS = errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && d.used("data") >= d.size.Load() {
 			return syscall.ENOSPC
+		}
+		if op.Kind == errorfs.OpFilePreallocate && files.PathBase(op.Path) == ballastName {
+			return errors.ErrUnsupported // MemFS would report success, and set nothing aside.
 		}
 		return nil
 	}))
@@ -88,7 +90,7 @@ func TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk(t *testing.T) {
 	var synced atomic.Int64
 	go func() {
 		for {
-			if _, err := files.Stat(e.ballastPath()); errors.Is(err, fs.ErrNotExist) && e.Room() != Ample {
+			if _, reserve := e.space(); disk.used(e.ballastPath()) < reserve/ballastShare && e.Room() != Ample {
 				time.Sleep(roomCheckInterval / 10) // A real disk does not go from short to full within a second.
 				continue
 			}
