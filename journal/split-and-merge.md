@@ -32,3 +32,4 @@ able to start again if the merge is called off. While it is stopped it holds the
 
 We built the third. It has six kinds of entry and no special case in applying them. It needs all three
 replicas up, and gives up after 300 ms, which bounds what a failed merge costs the checkpoint.
+That later proved too short where every store is slow: see [bugs/merges-on-slow-stores.md](bugs/merges-on-slow-stores.md).

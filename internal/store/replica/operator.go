@@ -165,6 +165,7 @@ func (op *operator) begin(r *replica) (pb.StepResponse_Refusal, string) {
 		if !op.replicas.byID[order.Merge.Id].drainParts(&op.clock) {
 			return busy, "the right range has open transactions"
 		}
+		r.leader.merge.proposedAt = op.clock.Now
 		command = &pb.RangeCommand{Kind: pb.RangeCommand_KIND_BEGIN_MERGE, Other: op.replicas.byID[order.Merge.Id].desc}
 	case *pb.StepRequest_Transfer:
 		to := r.desc.ReplicaOn(order.Transfer)
