@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"os/exec"
 	"slices"
 	"strings"
@@ -55,16 +56,22 @@ func (s *site) check(err error) {
 }
 
 // put writes random bytes, and remembers them if the commit is acknowledged.
-func (s *site) put(key string, size int) error {
+func (s *site) put(key string, size int) error { return s.putAll(map[string]int{key: size}) }
+
+// putAll is put for several keys, in one transaction.
+func (s *site) putAll(sizes map[string]int) error {
 	txn, err := s.db.Begin()
 	s.check(err)
-	value := make([]byte, size)
-	_, _ = rand.Read(value) // It never fails.
-	s.check(txn.Set([]byte(key), value))
+	values := map[string][]byte{}
+	for key, size := range sizes {
+		values[key] = make([]byte, size)
+		_, _ = rand.Read(values[key]) // It never fails.
+		s.check(txn.Set([]byte(key), values[key]))
+	}
 	if err = txn.Commit(s.ctx); err == nil {
-		s.written[key] = value
+		maps.Copy(s.written, values)
 	} else if storetxn.Restarted(err) {
-		return s.put(key, size)
+		return s.putAll(sizes)
 	}
 	return err
 }
