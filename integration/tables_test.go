@@ -319,21 +319,21 @@ func misfitIsReplayed(t *mirrorTrial) {
 
 func oldValueDoesNotFit(t *mirrorTrial) {
 	t.declare()
-	t.write(2, `{"miles": "far"}`, 3, `{"miles":"310"}`) // The word comes first, or OpenSearch would take only numbers there.
+	t.write(2, `{"haul": "far"}`, 3, `{"haul":"310"}`) // Under the name of a quantity, OpenSearch's sink would refuse this mixture at once.
 	t.sync(0, "")
-	t.declare("miles: bigint")
+	t.declare("haul: bigint")
 	for range 2 {
-		t.sync(1, `value.miles of key "`+t.invoice(2)+`" does not fit`)
+		t.sync(1, `value.haul of key "`+t.invoice(2)+`" does not fit`)
 	}
 	if _, closesPeriods := t.system.(postgresSystem); closesPeriods {
 		t.sync(1, "nothing has been changed", "--dead-letter")
-		t.declare("miles: text")
+		t.declare("haul: text")
 		t.sync(0, "")
-		t.expect("miles", 2, "far", 3, "310")
+		t.expect("haul", 2, "far", 3, "310")
 		return
 	}
 	t.sync(0, "", "--dead-letter")
-	t.expect("miles", 3, "310")
+	t.expect("haul", 3, "310")
 	t.expect("id", 2, "2", 3, "3")
 	sameLines(t.T, t.system.deadLetters(t, t.sink, t.invoices), t.invoice(2))
 }

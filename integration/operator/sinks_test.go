@@ -79,7 +79,11 @@ func TestSinksShowOnThePageAndInStatus(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{Captures: 1})
 	sinks := startHourlySinks(t, c)
 	verb := func(args ...string) string {
-		return string(must(exec.Command(clustertest.Binary(t), args...).Output()))
+		cmd := exec.Command(clustertest.Binary(t), args...)
+		cmd.Stderr = t.Output()
+		out, err := cmd.Output()
+		check(t, err)
+		return string(out)
 	}
 	statusShows := func(pattern string) {
 		t.Helper()
@@ -104,6 +108,7 @@ func TestSinksShowOnThePageAndInStatus(t *testing.T) {
 	sinks.fail(t)
 	c.Controls[0].Kill()
 	check(t, c.Start())
+	check(t, c.WaitReady(t.Context())) // Until then, the page may show what it had from before.
 	b.await(rows, "warehouse failed 1 h,ledger running 1 h")
 	b.await(alarming, "[failed,the destination was loaded with")
 	b.sees("headline", "Sink warehouse is not copying")
