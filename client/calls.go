@@ -46,7 +46,7 @@ func decodeConsumer(c *pb.FeedConsumer) Consumer {
 	}
 }
 
-// Now returns a fresh timestamp, above every commit acknowledged before the call.
+// Now returns a fresh timestamp, above every commit acknowledged before the call. On a demoted cluster it returns the end of its history.
 func (c *Client) Now(ctx context.Context) (Timestamp, error) {
 	reply, err := call(ctx, c, pb.FeedClient.Now, &pb.FeedNowRequest{})
 	return Timestamp(reply.GetTs()), err

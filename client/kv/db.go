@@ -164,6 +164,9 @@ func (db *DB) timestamps(ctx context.Context, count int) (Timestamp, error) {
 
 // spareStart returns a timestamp that was taken beforehand, or zero if there is none, and orders another.
 func (db *DB) spareStart() Timestamp {
+	if db.conn.Demoted() { // The orders would pile up.
+		return 0
+	}
 	db.conn.Timestamps(1, func(ts Timestamp) {
 		db.mu.Lock()
 		defer db.mu.Unlock()

@@ -63,7 +63,7 @@ To restore to later times too, run "rangefeed sink backup" into the same locatio
 
 func unlessInterrupted(cmd *cobra.Command, err error) error {
 	if cmd.Context().Err() != nil {
-		return fmt.Errorf("the %s was interrupted, and is unfinished: run the same command to resume it", cmd.Name())
+		return fmt.Errorf("`rangefeed %s` was interrupted, and is unfinished: run the same command to resume it", cmd.Name())
 	}
 	return err
 }

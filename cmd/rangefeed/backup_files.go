@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -24,6 +25,7 @@ func init() {
 	registerUnder("backup", newBackupList)
 	registerUnder("backup", newBackupCheck)
 	registerUnder("backup", newBackupPrune)
+	registerUnder("backup", newBackupForgetStandby)
 }
 
 // locationVerb gives cmd the flags of a location, and prints the result of verb as JSON, or else its text.
@@ -51,6 +53,11 @@ type logJSON struct {
 	Until      client.Timestamp `json:"until"`
 	// State is whole, partial if a partition has written nothing, or damaged.
 	State string `json:"state"`
+}
+
+type standbyJSON struct {
+	ClusterID uint64           `json:"cluster_id,string"`
+	Reached   client.Timestamp `json:"reached"`
 }
 
 func newBackupList() *cobra.Command {
@@ -93,8 +100,20 @@ func newBackupList() *cobra.Command {
 			fmt.Fprintf(table, "\n%s\t%d\t%s\t%s\t%s", l.Name, l.Partitions, shown.State, clock(shown.From), clock(shown.Until))
 			logs = append(logs, shown)
 		}
-		err = table.Flush()
-		return map[string]any{"cluster_id": fmt.Sprint(contents.Cluster), "backups": backups, "logs": logs}, text.String(), err
+		notes, err := location.Standbys(cmd.Context())
+		standbys := []standbyJSON{}
+		for i, note := range notes {
+			if i == 0 {
+				fmt.Fprint(table, "\n\nSTANDBY\tREACHED")
+			}
+			reached := "still loads its backup"
+			if standbys = append(standbys, standbyJSON{note.Cluster, client.Timestamp(note.Reached)}); note.Reached != 0 {
+				reached = clock(client.Timestamp(note.Reached))
+			}
+			fmt.Fprintf(table, "\n%d\t%s", note.Cluster, reached)
+		}
+		err = errors.Join(err, table.Flush())
+		return map[string]any{"cluster_id": fmt.Sprint(contents.Cluster), "backups": backups, "logs": logs, "standbys": standbys}, text.String(), err
 	})
 }
 
@@ -154,8 +173,32 @@ A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -168h.`,
 		for _, b := range p.Backups {
 			backups = append(backups, b.TS)
 		}
-		return map[string]any{"backups": backups, "segments": p.Segments, "oldest_kept": p.Oldest.TS, "dry_run": *dryRun},
+		heldBy, held := []standbyJSON{}, ""
+		for _, s := range p.HeldBy {
+			heldBy = append(heldBy, standbyJSON{s.Cluster, client.Timestamp(s.Reached)})
+			held += fmt.Sprintf("\nStandby %d still needs what follows %s, so that stays too. If it is gone for good, run `rangefeed backup forget-standby %[1]d`.",
+				s.Cluster, archive.Moment(client.Timestamp(max(s.Backup, s.Proven))))
+		}
+		return map[string]any{"held_by": heldBy, "backups": backups, "segments": p.Segments, "oldest_kept": p.Oldest.TS, "dry_run": *dryRun},
 			fmt.Sprintf("%s %s and %s of the log. The oldest backup that stays is at %s.",
-				verb, english.Plural(len(backups), "backup", ""), english.Plural(p.Segments, "segment", ""), archive.Moment(p.Oldest.TS)), nil
+				verb, english.Plural(len(backups), "backup", ""), english.Plural(p.Segments, "segment", ""), archive.Moment(p.Oldest.TS)) + held, nil
+	})
+}
+
+func newBackupForgetStandby() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "forget-standby CLUSTER-ID",
+		Short:   "Let pruning remove what a standby that is gone for good has yet to load",
+		Example: "  rangefeed backup forget-standby 7301984455120396801 --from /mnt/backups",
+		Args:    cobra.ExactArgs(1),
+	}
+	return locationVerb(cmd, func(location *archive.Archive) (any, string, error) {
+		id, err := strconv.ParseUint(cmd.Flags().Arg(0), 10, 64)
+		if err != nil {
+			return nil, "", usageErrorf("give the standby's cluster id, as `rangefeed backup list` shows it")
+		} else if err := location.ForgetStandby(cmd.Context(), id); err != nil {
+			return nil, "", err
+		}
+		return map[string]string{"cluster_id": fmt.Sprint(id)}, fmt.Sprintf("Pruning no longer keeps anything for standby %d.", id), nil
 	})
 }

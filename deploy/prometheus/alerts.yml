@@ -81,6 +81,14 @@ groups:
           summary: "Sink {{ $labels.sink }} has {{ $value }} dead letters outstanding, so its destination is incomplete."
           runbook: docs/runbook.md#rangefeedsinkdeadletters
 
+      - alert: RangefeedStandbyBehind
+        expr: min(rangefeed_control_standby_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind, and a forced promotion might lose as much."
+          runbook: docs/runbook.md#rangefeedstandbybehind
+
       - alert: RangefeedHoldLapsing
         expr: max by (consumer) (rangefeed_control_consumer_hold_left_seconds) < min by (consumer) (rangefeed_control_consumer_lag_seconds)
         for: 5m

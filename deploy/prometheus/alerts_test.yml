@@ -246,3 +246,17 @@ tests:
           - {labels: '{alertname="RangefeedSinkFailing",sink="killed"}', value: 1}
           - {labels: '{alertname="RangefeedSinkFailing",sink="looping"}', value: 1}
           - {labels: '{alertname="RangefeedSinkDeadLetters",sink="recovered"}', value: 1}
+
+  - name: a standby alerts once it has stopped following
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_control_standby_lag_seconds{instance="c1"}', values: 2+0x9 62+60x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname="RangefeedStandbyBehind"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="RangefeedStandbyBehind"}', value: 1}

@@ -24,7 +24,7 @@ func (s *Status) WhyNotReady() string {
 		more += "; a restarted store waits for another"
 	}
 	if s.Restoring {
-		more += "; `rangefeed restore` has begun, and has not finished"
+		more += "; `rangefeed restore` or `rangefeed standby` has begun to load a backup, and has not finished"
 	}
 	if s.WritersWait != "" {
 		more += "; " + s.WritersWait

@@ -9,6 +9,8 @@
 //	full/TS/manifest                written last, and makes the backup complete
 //	log/NAME.PARTITION/GROUP/N      the Nth segment of one partition of a log
 //	log/NAME.PARTITION/GROUP/N-RANDOM   some of that segment's changes
+//	standby/CLUSTER/TS              how far a standby had come at its timestamp TS
+//	handover/N                      the Nth step in passing the right to write to a standby
 //
 // # Invariants
 //

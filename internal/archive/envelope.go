@@ -40,6 +40,10 @@ func kindOf(m proto.Message) byte {
 		return 'M'
 	case *pb.ArchiveSegment:
 		return 'S'
+	case *pb.ArchiveStandby:
+		return 'N'
+	case *pb.ArchiveHandover:
+		return 'H'
 	}
 	panic(fmt.Sprintf("archive: %T is not a kind of file", m))
 }

@@ -220,9 +220,8 @@ func (a *Archive) readPartition(ctx context.Context, cluster uint64, slot Slot, 
 		} else if i > 0 && damage[i-1] == nil && damage[i] == nil && s.From != segments[i-1].Until {
 			damage[i] = a.faultf(f.path, "is foreign: it begins at %d, and the segment before it ends at %d", s.From, segments[i-1].Until)
 		}
-		fits := s.Cluster == cluster && s.Partition == slot.Partition && s.Partition < s.Partitions && (log.Partitions == 0 || log.Partitions == s.Partitions)
-		if damage[i] == nil && !fits {
-			damage[i] = a.faultf(f.path, "is foreign: it belongs to partition %d/%d of a log of cluster %d", s.Partition, s.Partitions, s.Cluster)
+		if damage[i] == nil {
+			damage[i] = a.checkFits(f.path, s, cluster, slot, log.Partitions)
 		}
 		if damage[i] != nil {
 			if log.Damage = append(log.Damage, damage[i]); i == len(files)-1 {
@@ -233,6 +232,14 @@ func (a *Archive) readPartition(ctx context.Context, cluster uint64, slot Slot, 
 		log.Partitions, log.segments[slot.Partition] = s.Partitions, append(log.segments[slot.Partition], segment{s, f.number})
 	}
 	return nil
+}
+
+// checkFits returns an error unless a segment is of that cluster and slot, and of a log with so many partitions, if that is not 0.
+func (a *Archive) checkFits(path string, s *pb.ArchiveSegment, cluster uint64, slot Slot, partitions uint32) error {
+	if s.Cluster == cluster && s.Partition == slot.Partition && s.Partition < s.Partitions && cmp.Or(partitions, s.Partitions) == s.Partitions {
+		return nil
+	}
+	return a.faultf(path, "is foreign: it belongs to partition %d/%d of a log of cluster %d", s.Partition, s.Partitions, s.Cluster)
 }
 
 // Absent returns a partition of which the log has nothing, if there is one.
@@ -282,17 +289,22 @@ func (l *Log) cover(from, until timestamp.TS) (reached timestamp.TS, files []Log
 		for _, s := range l.segments[partition] {
 			if timestamp.TS(s.From) <= at && at < timestamp.TS(s.Until) {
 				for _, c := range s.Changes {
-					files = append(files, LogFile{ArchiveChanges: c, From: at})
+					files = append(files, LogFile{ArchiveChanges: c, From: at, Until: until})
 				}
 				at = timestamp.TS(s.Until)
 			}
 		}
 		reached = min(reached, at)
 	}
+	return reached, filesUpTo(files, reached)
+}
+
+// filesUpTo wants nothing above until of some files, and drops those of which nothing is then wanted.
+func filesUpTo(files []LogFile, until timestamp.TS) []LogFile {
 	for i := range files {
-		files[i].Until = reached
+		files[i].Until = min(files[i].Until, until)
 	}
-	return reached, slices.DeleteFunc(files, func(f LogFile) bool {
+	return slices.DeleteFunc(files, func(f LogFile) bool {
 		return f.From >= f.Until || f.Last <= uint64(f.From) || f.First > uint64(f.Until)
 	})
 }

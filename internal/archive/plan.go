@@ -154,7 +154,7 @@ func (a *Archive) Plan(ctx context.Context, backup, until timestamp.TS) (*Plan, 
 		return nil, err
 	}
 	p.Parent = proto.CloneOf(p.Manifest.Origin)
-	p.Parent.Timelines = c.timelinesUpTo(p.Parent, p.At)
+	p.Parent.Timelines = TimelinesUpTo(p.Parent, c.timelines(), p.At)
 	if p.Spans, err = a.Spans(ctx, p.Manifest); err != nil {
 		return nil, err
 	}

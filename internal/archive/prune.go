@@ -19,12 +19,14 @@ type Retention struct {
 	Since timestamp.TS
 }
 
-// A Pruning is what lies before the oldest backup that is to be kept.
+// A Pruning is what lies before the oldest backup that is to be kept, and that no standby needs.
 type Pruning struct {
 	Oldest   Backup
 	Backups  []Backup
 	Segments int
-	below    map[Slot]uint64 // The number of the first segment to keep.
+	// HeldBy are the standbys for which more is kept than the retention asks.
+	HeldBy []*pb.ArchiveStandby
+	below  map[Slot]uint64 // The number of the first segment to keep.
 }
 
 // PlanPruning removes nothing.
@@ -42,14 +44,25 @@ func (a *Archive) PlanPruning(ctx context.Context, keep Retention) (*Pruning, er
 	if kept == 0 {
 		return nil, a.noBackup()
 	}
+	standbys, err := a.Standbys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	logFrom := uint64(p.Oldest.TS)
+	for _, s := range standbys {
+		if needs := max(s.Backup, s.Proven); needs < uint64(p.Oldest.TS) {
+			logFrom, p.HeldBy = min(logFrom, needs), append(p.HeldBy, s)
+			p.Backups = slices.DeleteFunc(p.Backups, func(b Backup) bool { return s.Proven == 0 && uint64(b.TS) == s.Backup })
+		}
+	}
 	for _, l := range c.Logs {
 		for partition, segments := range l.segments {
 			n := 0
-			for n < len(segments)-1 && segments[n].Until <= uint64(p.Oldest.TS) { // The sink resumes from the last.
+			for n < len(segments)-1 && segments[n].Until <= logFrom { // The sink resumes from the last.
 				n++
 			}
 			// If there is a hole before the first segment that stays, its files are needed once somebody has mended it.
-			if slot := (Slot{l.Name, partition}); segments[n].From <= uint64(p.Oldest.TS) {
+			if slot := (Slot{l.Name, partition}); segments[n].From <= logFrom {
 				p.below[slot] = segments[n].number
 			} else if n > 0 {
 				p.below[slot] = segments[n-1].number + 1

@@ -65,10 +65,34 @@ func (c Contents) checkOneHistory(b Backup) error {
 	return nil
 }
 
-// timelinesUpTo returns the chain against which a restored cluster judges its parent's positions: the
+// timelines returns those that the logs have passed through, oldest first.
+func (c Contents) timelines() (entered []*pb.LogTimeline) {
+	for _, l := range c.Logs {
+		for _, segments := range l.segments {
+			for _, s := range segments {
+				if p, err := timeline.Parse(s.History); err == nil {
+					entered = append(entered, &pb.LogTimeline{Id: p.Timeline, From: s.From, Until: s.Until})
+				}
+			}
+		}
+	}
+	return MergeTimelines(entered)
+}
+
+// MergeTimelines returns one entry for each timeline, oldest first.
+func MergeTimelines(lists ...[]*pb.LogTimeline) []*pb.LogTimeline {
+	byID := map[uint64]*pb.LogTimeline{}
+	for _, t := range slices.Concat(lists...) {
+		known := cmp.Or(byID[t.Id], t)
+		byID[t.Id] = &pb.LogTimeline{Id: t.Id, From: min(known.From, t.From), Until: min(known.Until, t.Until)}
+	}
+	return slices.SortedFunc(maps.Values(byID), func(a, b *pb.LogTimeline) int { return cmp.Compare(a.Id, b.Id) }) // Ids rise.
+}
+
+// TimelinesUpTo returns the chain against which a restored cluster judges its parent's positions: the
 // backup's, and then the timelines that the log has passed through. A timeline counts as settled only as far as
 // every partition of the log has followed it. A position beyond that must prove itself by its evidence.
-func (c Contents) timelinesUpTo(origin *pb.ArchiveOrigin, at timestamp.TS) timeline.Chain {
+func TimelinesUpTo(origin *pb.ArchiveOrigin, entered []*pb.LogTimeline, at timestamp.TS) timeline.Chain {
 	var chain timeline.Chain
 	for _, t := range origin.Timelines {
 		chain = append(chain, &pb.Timeline{Id: t.Id, Began: min(t.Began, origin.Ts), Settled: t.Settled, Mark: min(t.Mark, origin.Ts), Heard: t.Heard, Forgot: t.Forgot})
@@ -76,24 +100,14 @@ func (c Contents) timelinesUpTo(origin *pb.ArchiveOrigin, at timestamp.TS) timel
 	if len(chain) == 0 {
 		return nil
 	}
-	// The log entered each later timeline above from, and at or below until.
 	type entry struct{ from, until uint64 }
-	entries := map[uint64]entry{}
-	for _, l := range c.Logs {
-		for _, segments := range l.segments {
-			for _, s := range segments {
-				if p, err := timeline.Parse(s.History); err == nil && p.Timeline > chain.Current() && max(s.From, origin.Ts) < uint64(at) {
-					e := cmp.Or(entries[p.Timeline], entry{s.From, s.Until})
-					entries[p.Timeline] = entry{min(e.from, s.From), min(e.until, s.Until)}
-				}
-			}
+	own, entries := len(chain)-1, map[uint64]entry{}
+	for _, t := range entered {
+		if t.Id > chain.Current() && max(t.From, origin.Ts) < uint64(at) {
+			chain, entries[t.Id] = append(chain, &pb.Timeline{Id: t.Id}), entry{t.From, t.Until}
 		}
 	}
 	clamp := func(ts uint64) uint64 { return min(max(ts, origin.Ts), uint64(at)) }
-	own := len(chain) - 1
-	for _, id := range slices.Sorted(maps.Keys(entries)) { // Ids rise.
-		chain = append(chain, &pb.Timeline{Id: id})
-	}
 	next := entry{uint64(at), uint64(at)}
 	for _, t := range slices.Backward(chain[own:]) {
 		t.Settled, t.Heard, t.Mark = clamp(next.from), clamp(next.from), clamp(next.until)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -11,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/archive"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -20,7 +22,7 @@ const (
 	// batchBytes bounds a batch. One is read while another is sent.
 	batchBytes = 256 << 20
 	// readLanes is how many files are read at once, and replayLanes how many calls each store gets.
-	readLanes, replayLanes = 16, 8
+	readLanes, replayLanes = 16, 32
 	// callBytes is about the most that one call carries.
 	callBytes = 1 << 20
 )
@@ -30,6 +32,8 @@ type batch struct {
 	records  []change.Record
 	files    int
 	rawBytes uint64
+	sum      *pb.ArchiveSum
+	meter    *Meter // If set, it is told of what has been sent.
 }
 
 func (r *restore) replay(ctx context.Context) error {
@@ -51,38 +55,42 @@ func (r *restore) replay(ctx context.Context) error {
 		return nil
 	}
 	r.meter.Begin("replaying the log", total)
-	tasks, ctx := errgroup.WithContext(ctx)
-	batches, done := make(chan batch), r.record.ReplayedFiles
-	files := r.plan.Log[done:]
-	tasks.Go(func() error {
-		defer close(batches)
-		for len(files) > 0 {
+	return pipeline(ctx, func(ctx context.Context, then func(func() error) error) error {
+		for files := r.plan.Log[r.record.ReplayedFiles:]; len(files) > 0; {
 			b, err := r.readBatch(ctx, files)
 			if err != nil {
 				return err
 			}
-			select {
-			case batches <- b:
-				files = files[b.files:]
-			case <-ctx.Done():
+			files, b.meter = files[b.files:], r.meter
+			done := uint64(len(r.plan.Log) - len(files))
+			if err := then(func() error {
+				if err := r.send(ctx, b); err != nil {
+					return err
+				}
+				return r.noteReplayed(ctx, done)
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// pipeline runs the steps that read passes to then, one after another, while read prepares the next.
+// The step that is under way is completed even if read fails.
+func pipeline(ctx context.Context, read func(ctx context.Context, then func(step func() error) error) error) error {
+	steps, ctx := errgroup.WithContext(ctx)
+	steps.SetLimit(1)
+	err := read(ctx, func(step func() error) error {
+		steps.Go(func() error {
+			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-		}
-		return nil
+			return step()
+		})
+		return ctx.Err()
 	})
-	tasks.Go(func() error {
-		for b := range batches {
-			if err := r.send(ctx, b); err != nil {
-				return err
-			}
-			done += uint64(b.files)
-			if err := r.noteReplayed(ctx, done); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return tasks.Wait()
+	return cmp.Or(steps.Wait(), err)
 }
 
 func (r *restore) noteReplayed(ctx context.Context, files uint64) error {
@@ -98,6 +106,14 @@ func sumOf(records []change.Record) *pb.ArchiveSum {
 	return &pb.ArchiveSum{Count: sum.Count, Digest: sum.Digest}
 }
 
+// An unreadableFile is one of the log's that is missing or damaged. First is the timestamp of its first change.
+type unreadableFile struct {
+	error
+	first timestamp.TS
+}
+
+func (u unreadableFile) Unwrap() error { return u.error }
+
 // readLog returns the changes that are wanted of a file.
 func (r *restore) readLog(ctx context.Context, f archive.LogFile) (records []change.Record, err error) {
 	var block change.Block
@@ -105,6 +121,9 @@ func (r *restore) readLog(ctx context.Context, f archive.LogFile) (records []cha
 		block, err = r.from.ReadChanges(ctx, f.ArchiveChanges)
 		return err
 	})
+	if isRefusal(err) {
+		return nil, unreadableFile{err, timestamp.TS(f.First)}
+	}
 	for record := range block.Records() {
 		if f.From < record.TS() && record.TS() <= f.Until {
 			records = append(records, record)
@@ -128,7 +147,14 @@ func (r *restore) readBatch(ctx context.Context, files []archive.LogFile) (b bat
 		})
 	}
 	err := reads.Wait()
-	b.records = slices.Concat(parts...)
+	b.records, b.sum = slices.Concat(parts...), &pb.ArchiveSum{}
+	for i, part := range parts {
+		if files[i].Whole() {
+			b.sum.Add(files[i].Sum)
+		} else {
+			b.sum.Add(sumOf(part))
+		}
+	}
 	slices.SortFunc(b.records, func(a, b change.Record) int { return bytes.Compare(a.Key(), b.Key()) })
 	return b, err
 }
@@ -156,8 +182,8 @@ func (r *restore) send(ctx context.Context, b batch) error {
 			return p.span.End, nil
 		}
 		resp, err := store.Load(ctx, &pb.LoadRequest{Target: target, Start: p.span.Start, End: p.span.End, Changes: changes})
-		if err == nil && bytes.Equal(resp.End, p.span.End) {
-			r.meter.Add(uint64(len(changes)))
+		if err == nil && b.meter != nil && bytes.Equal(resp.End, p.span.End) {
+			b.meter.Add(uint64(len(changes)))
 		}
 		return resp.GetEnd(), err
 	}}, pieces)

@@ -31,6 +31,8 @@ const (
 type RestoreOptions struct {
 	// At is the timestamp to restore to, and Backup that of the backup to start from.
 	At, Backup *timestamp.TS
+
+	standby *pb.StandbyRecord
 }
 
 // Restored describes a finished restore.
@@ -49,6 +51,36 @@ func (c *Cluster) Restore(ctx context.Context, from *archive.Archive, o RestoreO
 	if err := r.begin(ctx, o); err != nil {
 		return nil, err
 	}
+	err := r.loadBase(ctx, resumed)
+	if err == nil {
+		err = r.replay(ctx)
+	}
+	for err == nil && r.record.Unfinished() {
+		err = r.proveAndFinish(ctx)
+	}
+	if err != nil {
+		return nil, r.explain(ctx, err)
+	}
+	serving, err := c.awaitServing(ctx)
+	return &Restored{serving, r.base(), r.plan.At, r.plan.Manifest.Sum, r.changes}, err
+}
+
+func (c *Cluster) awaitServing(ctx context.Context) (serving client.Restore, err error) {
+	err = c.retry(ctx, func() error {
+		status, err := c.admin.Status(ctx)
+		if err != nil {
+			return err
+		} else if status.Restoring || status.Standby != nil {
+			return errors.New("a control node has yet to hear that the cluster serves")
+		}
+		serving = client.Restore{ClusterID: c.id(), Lineage: status.Lineage}
+		return nil
+	})
+	return serving, err
+}
+
+// loadBase loads the backup's rows.
+func (r *restore) loadBase(ctx context.Context, resumed bool) error {
 	var lacking []piece
 	var err error
 	if resumed {
@@ -63,25 +95,7 @@ func (c *Cluster) Restore(ctx context.Context, from *archive.Archive, o RestoreO
 	if err == nil {
 		err = r.loadRows(ctx, lacking)
 	}
-	if err == nil {
-		err = r.replay(ctx)
-	}
-	for err == nil && r.record.Unfinished() {
-		err = r.proveAndFinish(ctx)
-	}
-	if err != nil {
-		return nil, r.explain(ctx, err)
-	}
-	var status *client.ClusterStatus
-	if err := c.retry(ctx, func() (err error) {
-		if status, err = c.admin.Status(ctx); err == nil && status.Restoring {
-			return errors.New("a control node has yet to hear that the restore is complete")
-		}
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	return &Restored{client.Restore{ClusterID: c.id(), Lineage: status.Lineage}, r.base(), r.plan.At, r.plan.Manifest.Sum, r.changes}, nil
+	return err
 }
 
 type restore struct {
@@ -120,12 +134,7 @@ func (r *restore) begin(ctx context.Context, o RestoreOptions) (err error) {
 	if ahead := r.plan.At.Sub(timestamp.TS(now.Origin.Ts)); ahead > maxClockWait {
 		return fmt.Errorf("%s lies %s ahead of this cluster's timestamps: set its control nodes' clocks right, or wait", archive.Moment(r.plan.At), ahead.Round(time.Second))
 	}
-	if err := r.await(ctx, func(now *pb.ArchiveOrigin) error {
-		if now.Ts <= uint64(r.plan.At) {
-			return fmt.Errorf("this cluster's timestamps have yet to pass %s", r.plan.At)
-		}
-		return nil
-	}); err != nil {
+	if err := r.awaitTimestamp(ctx, r.plan.At); err != nil {
 		return err
 	}
 	if _, err := r.ranges(ctx, span.Span{}); err != nil {
@@ -138,11 +147,21 @@ func (r *restore) begin(ctx context.Context, o RestoreOptions) (err error) {
 		}
 	}
 	r.record, err = askControl(ctx, r.Cluster, pb.BackupsClient.BeginRestore,
-		&pb.RestoreRecord{Cluster: r.id(), Parent: r.plan.Parent, At: uint64(r.plan.At), Plan: xxhash.Sum64(files)})
+		&pb.RestoreRecord{Cluster: r.id(), Parent: r.plan.Parent, At: uint64(r.plan.At), Plan: xxhash.Sum64(files), Standby: o.standby})
 	if err == nil {
 		r.log.Info("restoring", "backup", archive.Moment(r.base()), "to", archive.Moment(r.plan.At))
 	}
 	return err
+}
+
+// awaitTimestamp returns once the cluster's own timestamps are above ts.
+func (c *Cluster) awaitTimestamp(ctx context.Context, ts timestamp.TS) error {
+	return c.await(ctx, func(now *pb.ArchiveOrigin) error {
+		if now.Ts <= uint64(ts) {
+			return fmt.Errorf("this cluster's timestamps have yet to pass %s: its control nodes' clocks may be behind", archive.Moment(ts))
+		}
+		return nil
+	})
 }
 
 // pieces returns one for each of the backup's spans.
@@ -175,6 +194,11 @@ func (r *restore) scatter(ctx context.Context) error {
 
 const mismatchAdvice = "if a second run ends like this, something else has written to the cluster, so start again from empty directories"
 
+// awaitDurable returns once an origin's timestamp is settled, or a refusal if its timeline has ended first.
+func (c *Cluster) awaitDurable(ctx context.Context, origin *pb.ArchiveOrigin) error {
+	return c.await(ctx, func(now *pb.ArchiveOrigin) error { return checkDurable(origin, now.Timelines, c.latest.Load().Lineage) })
+}
+
 // proveAndFinish has the stores count every version that they hold. It leaves the restore
 // unfinished if a timeline has begun meanwhile, since they may then have lost what they had counted.
 func (r *restore) proveAndFinish(ctx context.Context) error {
@@ -191,9 +215,7 @@ func (r *restore) proveAndFinish(ctx context.Context) error {
 			held.Describe("changes"), r.changes.Describe("changes"), mismatchAdvice))
 	}
 	// Once the count is settled, control refuses any disk that lacks what was loaded.
-	if err := r.await(ctx, func(later *pb.ArchiveOrigin) error {
-		return checkDurable(now.Origin, later.Timelines, r.latest.Load().Lineage)
-	}); err != nil && !isRefusal(err) {
+	if err := r.awaitDurable(ctx, now.Origin); err != nil && !isRefusal(err) {
 		return err
 	}
 	r.record, err = askControl(ctx, r.Cluster, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: r.id(), Timeline: timeline.Chain(now.Origin.Timelines).Current()})

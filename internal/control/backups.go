@@ -43,7 +43,7 @@ func (s backupService) Survey(ctx context.Context, _ *pb.SurveyRequest) (*pb.Sur
 	}
 	resp := &pb.SurveyResponse{
 		Origin: &pb.ArchiveOrigin{Cluster: s.quorum.ClusterID(), Ts: uint64(now), Timelines: timelines, Consumers: s.policy().List(holds, "")},
-		Stores: map[uint64]string{}, Restore: s.restore.Local(), Lineage: s.oracle.Lineage().Lineage,
+		Stores: map[uint64]string{}, Restore: s.restore.Local(), Lineage: s.oracle.Lineage().Lineage, Horizon: holds.Horizon,
 	}
 	for _, e := range s.roster.Local().Stores {
 		if e.Info.Reachable() && s.live.Up(e.Info.Id) {

@@ -42,6 +42,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		captures   = describe("captures_up", "Capture nodes that are up.")
 		resolved   = describe("resolved_age_seconds", "Age of the resolved timestamp of all ranges, as reported about once a second.")
 		horizon    = describe("horizon_timestamp_seconds", "The garbage-collection horizon, as Unix time.")
+		role       = describe("cluster_role", "1 for the cluster's role: primary, restoring, standby or demoted.", "cluster_role")
+		trails     = describe("standby_lag_seconds", "Age of the timestamp up to which a standby has every change. Other clusters do not have it.")
 		lag        = describe("consumer_lag_seconds", "Age of a named consumer's acknowledged checkpoint.", "consumer")
 		left       = describe("consumer_hold_left_seconds", "Time until a named consumer's hold lapses.", "consumer")
 		overdue    = describe("consumer_overdue_seconds", "A named consumer's lag beyond the interval at which its sink commits. Zero during a snapshot, and once the sink has finished.", "consumer")
@@ -116,6 +118,10 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		age := func(ts timestamp.TS) float64 { return now.Sub(ts.Time()).Seconds() }
 		gauge(resolved, max(0, age(max(census.Resolved, founded))))
 		gauge(horizon, timestamp.TS(record.Horizon).Time().Sub(time.Unix(0, 0)).Seconds())
+		own := s.describeRole(timestamp.At(now))
+		if gauge(role, 1, own.Role); own.Standby != nil {
+			gauge(trails, own.Standby.LagSeconds)
+		}
 		reported, consumers := sinks.Describe(s.sinks.Local(), s.policy().List(record, ""), timestamp.At(now))
 		for _, c := range consumers {
 			gauge(lag, max(0, age(c.Checkpoint)), c.Name)

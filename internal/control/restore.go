@@ -37,6 +37,9 @@ func (s backupService) BeginRestore(ctx context.Context, req *pb.RestoreRecord) 
 	if len(req.Parent.GetTimelines()) == 0 || req.At < req.Parent.Ts {
 		return nil, status.Error(codes.InvalidArgument, "a restore needs a parent with its timelines, and a timestamp at or above the backup's")
 	}
+	if req.Standby != nil && !s.mayHandOver() {
+		return nil, errUpgradeFirst
+	}
 	begun, err := s.restore.Get(ctx)
 	if err == nil && begun.Parent == nil {
 		err = s.prepareRestore(ctx, req)
@@ -47,10 +50,12 @@ func (s backupService) BeginRestore(ctx context.Context, req *pb.RestoreRecord) 
 	begun, err = s.updateRestore(ctx, func(r *pb.RestoreRecord) error {
 		switch {
 		case r.Parent == nil:
-			r.Cluster, r.Parent, r.At, r.Plan = req.Cluster, proto.CloneOf(req.Parent), req.At, req.Plan
+			r.Cluster, r.Parent, r.At, r.Plan, r.Standby = req.Cluster, proto.CloneOf(req.Parent), req.At, req.Plan, proto.CloneOf(req.Standby)
 		case r.Finished != 0:
 			return status.Errorf(codes.Aborted, "this cluster has been restored already, from cluster %d to %d, and serves: to restore again, %s", r.Parent.Cluster, r.At, newClusterAdvice)
-		case r.Parent.Cluster != req.Parent.Cluster || r.Parent.Ts != req.Parent.Ts || r.At != req.At:
+		case r.Standby != nil && req.Standby == nil:
+			return status.Error(codes.Aborted, "this cluster is a standby: to have it serve, run `rangefeed promote`")
+		case r.Standby == nil && req.Standby != nil, r.Parent.Cluster != req.Parent.Cluster || r.Parent.Ts != req.Parent.Ts || r.At != req.At:
 			return status.Errorf(codes.Aborted, "this cluster has begun another restore, of backup %d of cluster %d to %d: finish that one, or %s",
 				r.Parent.Ts, r.Parent.Cluster, r.At, newClusterAdvice)
 		case r.Plan != req.Plan: // Other files now make up the same log.
@@ -126,14 +131,17 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 		if s.timeline() != req.Timeline {
 			return r, nil
 		}
+		if r.Standby != nil && !r.Standby.Sealed {
+			return nil, status.Error(codes.Aborted, "this cluster is a standby, whose promotion has not begun")
+		}
 		if err := s.oracle.Declare(ctx, oracle.Break{
 			Timeline: req.Timeline, Parent: &pb.Ancestor{ClusterId: r.Parent.Cluster}, Inherited: r.Parent.Timelines, LostFrom: timestamp.TS(r.At),
-			Cause: fmt.Sprintf("the cluster was restored from a backup of cluster %d", r.Parent.Cluster),
+			Cause: causeOfLoss(r),
 		}); err != nil {
 			return nil, unavailable(err)
 		}
 	}
-	if err := s.horizon.Update(ctx, func(h *pb.HorizonRecord) error { horizon.Inherit(h, r.Parent); return nil }); err != nil {
+	if err := s.horizon.Update(ctx, func(h *pb.HorizonRecord) error { horizon.Inherit(h, r.Parent, r.Standby.GetLossless()); return nil }); err != nil {
 		return nil, unavailable(err)
 	}
 	now, err := s.now(ctx)
@@ -147,4 +155,15 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 		}
 		return nil
 	})
+}
+
+// causeOfLoss returns "" if the cluster has all that its parent has committed.
+func causeOfLoss(r *pb.RestoreRecord) string {
+	switch {
+	case r.Standby == nil:
+		return fmt.Sprintf("the cluster was restored from a backup of cluster %d", r.Parent.Cluster)
+	case !r.Standby.Lossless:
+		return fmt.Sprintf("the cluster was a standby of cluster %d, and was promoted by force", r.Parent.Cluster)
+	}
+	return ""
 }

@@ -40,6 +40,7 @@ type Conn struct {
 	favourite atomic.Int32 // The node that answered last, be it a call or a request for timestamps.
 	header    *pdpb.RequestHeader
 	failure   atomic.Pointer[error] // Of the favourite's last request for timestamps, unless one has been granted since.
+	demotion  demotion
 
 	mu      sync.Mutex
 	waiting []request

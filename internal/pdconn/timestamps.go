@@ -49,9 +49,14 @@ func (c *Conn) Timestamp(ctx context.Context) (timestamp.TS, error) { return c.C
 
 // Consecutive is Timestamp for the first of count consecutive timestamps.
 func (c *Conn) Consecutive(ctx context.Context, count int) (timestamp.TS, error) {
+	if c.Demoted() {
+		return 0, pb.ErrDemoted
+	}
 	answer := make(chan timestamp.TS, 1)
 	c.Timestamps(count, func(ts timestamp.TS) { answer <- ts })
 	select {
+	case <-c.demotion.heard():
+		return 0, pb.ErrDemoted
 	case ts := <-answer:
 		return ts, nil
 	case <-ctx.Done():
@@ -89,6 +94,7 @@ func (c *Conn) newTimestampClient() *hedge.Client {
 			return tsoStream{c.header, stream}, err
 		},
 		Failed: func(lane int, err error) {
+			c.hearOfDemotion(err)
 			if c.favourite.Load() == c.nodeOf(lane) { // The others mostly say that they are not the oracle.
 				c.failure.Store(&err)
 			}
@@ -191,6 +197,7 @@ func (d *dispatcher) deliverOldest() {
 	d.oracle = f.grant.Lane
 	d.favourite.Store(d.nodeOf(d.oracle))
 	d.failure.Store(nil)
+	d.demotion.end()
 	first := f.grant.First
 	for _, r := range f.requests {
 		r.deliver(first)

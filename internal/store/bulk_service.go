@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/bulk"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -24,16 +25,16 @@ func (s *store) newBulkServer() *bulk.Server {
 	})
 }
 
-// Restoring implements tikv.Store.
-func (s *store) Restoring() bool {
+// Lineage implements tikv.Store.
+func (s *store) Lineage() timeline.Lineage {
 	view, _ := s.link.View()
-	return view.Lineage.GetFilling()
+	return view.Lineage
 }
 
 // closedForRestore admits a load only once this store refuses its clients.
 func (s *store) closedForRestore(ctx context.Context) (bool, error) {
 	restoring, err := s.link.Restoring(ctx)
-	if restoring && !s.Restoring() {
+	if restoring && !s.Lineage().GetFilling() {
 		return false, status.Error(codes.Unavailable, "it has yet to hear of the restore")
 	}
 	return restoring, err

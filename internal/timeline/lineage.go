@@ -73,6 +73,20 @@ func (l Lineage) Fill() Lineage {
 	return next
 }
 
+// Demoted returns the lineage of a cluster whose history ends at final or, if d is nil, goes on again.
+func (l Lineage) Demoted(d *pb.Demotion, final timestamp.TS) Lineage {
+	next := l.clone()
+	if next.Demotion = proto.CloneOf(d); d != nil {
+		next.Demotion.Final = uint64(final)
+	}
+	return next
+}
+
+// Final returns where the cluster's history ends, which is Max unless it is demoted.
+func (l Lineage) Final() timestamp.TS {
+	return cmp.Or(timestamp.TS(l.GetDemotion().GetFinal()), timestamp.Max)
+}
+
 // WriteOff returns the lineage of a cluster that has given up some more stores for good.
 func (l Lineage) WriteOff(stores []uint64) Lineage {
 	next := l.clone()

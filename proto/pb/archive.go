@@ -26,7 +26,10 @@ func (s *ArchiveSum) Describe(noun string) string {
 }
 
 // ErrRestoring refuses transactions and feeds while a restore is unfinished.
-var ErrRestoring = errors.New("this cluster is being restored, and serves once `rangefeed restore` has finished")
+var ErrRestoring = errors.New("this cluster is being restored or is a standby, and serves once `rangefeed restore` or `rangefeed promote` has finished")
+
+// ErrDemoted refuses transactions on a demoted cluster, and feeds and audits beyond the end of its history.
+var ErrDemoted = errors.New("this cluster has been demoted: use the one that was promoted in its place, or see `rangefeed demote --help`")
 
 // Unfinished reports whether a restore has begun, and the cluster does not serve yet.
 func (r *RestoreRecord) Unfinished() bool { return r.GetParent() != nil && r.Finished == 0 }

@@ -661,6 +661,110 @@ func (x *CountResponse) GetLeader() *LeaderPoint {
 	return nil
 }
 
+type UpdateStandbyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *RestoreRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Replaced      bool                   `protobuf:"varint,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateStandbyResponse) Reset() {
+	*x = UpdateStandbyResponse{}
+	mi := &file_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateStandbyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateStandbyResponse) ProtoMessage() {}
+
+func (x *UpdateStandbyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateStandbyResponse.ProtoReflect.Descriptor instead.
+func (*UpdateStandbyResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UpdateStandbyResponse) GetRecord() *RestoreRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *UpdateStandbyResponse) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
+type DemoteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       uint64                 `protobuf:"varint,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Demotion      *Demotion              `protobuf:"bytes,2,opt,name=demotion,proto3" json:"demotion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DemoteRequest) Reset() {
+	*x = DemoteRequest{}
+	mi := &file_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DemoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DemoteRequest) ProtoMessage() {}
+
+func (x *DemoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DemoteRequest.ProtoReflect.Descriptor instead.
+func (*DemoteRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DemoteRequest) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *DemoteRequest) GetDemotion() *Demotion {
+	if x != nil {
+		return x.Demotion
+	}
+	return nil
+}
+
 type SurveyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -669,7 +773,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +785,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +798,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 type SurveyResponse struct {
@@ -707,13 +811,14 @@ type SurveyResponse struct {
 	Restore *RestoreRecord `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
 	// At least as late as the origin's timelines.
 	Lineage       *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Horizon       uint64   `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +830,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +843,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SurveyResponse) GetOrigin() *ArchiveOrigin {
@@ -769,6 +874,13 @@ func (x *SurveyResponse) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *SurveyResponse) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 type ProtectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"varint,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -780,7 +892,7 @@ type ProtectRequest struct {
 
 func (x *ProtectRequest) Reset() {
 	*x = ProtectRequest{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +904,7 @@ func (x *ProtectRequest) String() string {
 func (*ProtectRequest) ProtoMessage() {}
 
 func (x *ProtectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +917,7 @@ func (x *ProtectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectRequest.ProtoReflect.Descriptor instead.
 func (*ProtectRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProtectRequest) GetCluster() uint64 {
@@ -837,7 +949,7 @@ type ProtectResponse struct {
 
 func (x *ProtectResponse) Reset() {
 	*x = ProtectResponse{}
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +961,7 @@ func (x *ProtectResponse) String() string {
 func (*ProtectResponse) ProtoMessage() {}
 
 func (x *ProtectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +974,7 @@ func (x *ProtectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectResponse.ProtoReflect.Descriptor instead.
 func (*ProtectResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
+	return file_backup_proto_rawDescGZIP(), []int{14}
 }
 
 // RestoreRecord is what control keeps of the one restore that a cluster can take.
@@ -878,14 +990,16 @@ type RestoreRecord struct {
 	Plan          uint64 `protobuf:"fixed64,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	ReplayedFiles uint64 `protobuf:"varint,5,opt,name=replayed_files,json=replayedFiles,proto3" json:"replayed_files,omitempty"`
 	// The timestamp from which the cluster serves, or 0 while it does not.
-	Finished      uint64 `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished uint64 `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	// Present if the cluster is or was a standby. Then at rises, and the parent's consumers are kept up to date.
+	Standby       *StandbyRecord `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1011,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1024,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{13}
+	return file_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreRecord) GetCluster() uint64 {
@@ -955,6 +1069,13 @@ func (x *RestoreRecord) GetFinished() uint64 {
 	return 0
 }
 
+func (x *RestoreRecord) GetStandby() *StandbyRecord {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type FinishRestoreRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"varint,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -966,7 +1087,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1099,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1112,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{14}
+	return file_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinishRestoreRequest) GetCluster() uint64 {
@@ -1012,7 +1133,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\x1a\fstream.proto\"=\n" +
+	"\fbackup.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\x1a\rstandby.proto\x1a\fstream.proto\"=\n" +
 	"\bLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1f\n" +
 	"\vs3_endpoint\x18\x02 \x01(\tR\n" +
@@ -1060,13 +1181,20 @@ const file_backup_proto_rawDesc = "" +
 	"\rCountResponse\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x04rows\x122\n" +
 	"\achanges\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\achanges\x121\n" +
-	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\x0f\n" +
-	"\rSurveyRequest\"\xaa\x02\n" +
+	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"h\n" +
+	"\x15UpdateStandbyResponse\x123\n" +
+	"\x06record\x18\x01 \x01(\v2\x1b.rangefeed.v1.RestoreRecordR\x06record\x12\x1a\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"]\n" +
+	"\rDemoteRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x04R\acluster\x122\n" +
+	"\bdemotion\x18\x02 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\"\x0f\n" +
+	"\rSurveyRequest\"\xc4\x02\n" +
 	"\x0eSurveyResponse\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12@\n" +
 	"\x06stores\x18\x02 \x03(\v2(.rangefeed.v1.SurveyResponse.StoresEntryR\x06stores\x125\n" +
 	"\arestore\x18\x03 \x01(\v2\x1b.rangefeed.v1.RestoreRecordR\arestore\x12/\n" +
-	"\alineage\x18\x04 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x1a9\n" +
+	"\alineage\x18\x04 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x12\x18\n" +
+	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x1a9\n" +
 	"\vStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +
@@ -1074,14 +1202,15 @@ const file_backup_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"\x11\n" +
-	"\x0fProtectResponse\"\xc5\x01\n" +
+	"\x0fProtectResponse\"\xfc\x01\n" +
 	"\rRestoreRecord\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x123\n" +
 	"\x06parent\x18\x02 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06parent\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x04R\x02at\x12\x12\n" +
 	"\x04plan\x18\x04 \x01(\x06R\x04plan\x12%\n" +
 	"\x0ereplayed_files\x18\x05 \x01(\x04R\rreplayedFiles\x12\x1a\n" +
-	"\bfinished\x18\x06 \x01(\x04R\bfinished\"L\n" +
+	"\bfinished\x18\x06 \x01(\x04R\bfinished\x125\n" +
+	"\astandby\x18\a \x01(\v2\x1b.rangefeed.v1.StandbyRecordR\astandby\"L\n" +
 	"\x14FinishRestoreRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline2\x94\x02\n" +
@@ -1089,13 +1218,16 @@ const file_backup_proto_rawDesc = "" +
 	"\x06Export\x12\x1b.rangefeed.v1.ExportRequest\x1a\x19.rangefeed.v1.ArchiveRows\x12=\n" +
 	"\x04Load\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse\x12I\n" +
 	"\bLoadRows\x12\x1d.rangefeed.v1.LoadRowsRequest\x1a\x1e.rangefeed.v1.LoadRowsResponse\x12@\n" +
-	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x1b.rangefeed.v1.CountResponse2\xfb\x02\n" +
+	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x1b.rangefeed.v1.CountResponse2\xd2\x04\n" +
 	"\aBackups\x12C\n" +
 	"\x06Survey\x12\x1b.rangefeed.v1.SurveyRequest\x1a\x1c.rangefeed.v1.SurveyResponse\x12F\n" +
 	"\aProtect\x12\x1c.rangefeed.v1.ProtectRequest\x1a\x1d.rangefeed.v1.ProtectResponse\x12H\n" +
 	"\fBeginRestore\x12\x1b.rangefeed.v1.RestoreRecord\x1a\x1b.rangefeed.v1.RestoreRecord\x12G\n" +
 	"\vNoteRestore\x12\x1b.rangefeed.v1.RestoreRecord\x1a\x1b.rangefeed.v1.RestoreRecord\x12P\n" +
-	"\rFinishRestore\x12\".rangefeed.v1.FinishRestoreRequest\x1a\x1b.rangefeed.v1.RestoreRecordB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\rFinishRestore\x12\".rangefeed.v1.FinishRestoreRequest\x1a\x1b.rangefeed.v1.RestoreRecord\x12Q\n" +
+	"\rUpdateStandby\x12\x1b.rangefeed.v1.RestoreRecord\x1a#.rangefeed.v1.UpdateStandbyResponse\x12=\n" +
+	"\x06Demote\x12\x1b.rangefeed.v1.DemoteRequest\x1a\x16.rangefeed.v1.Demotion\x12C\n" +
+	"\fUndoDemotion\x12\x1b.rangefeed.v1.DemoteRequest\x1a\x16.rangefeed.v1.DemotionB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -1109,72 +1241,85 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_backup_proto_goTypes = []any{
-	(*Location)(nil),             // 0: rangefeed.v1.Location
-	(*ExportRequest)(nil),        // 1: rangefeed.v1.ExportRequest
-	(*LoadRequest)(nil),          // 2: rangefeed.v1.LoadRequest
-	(*LoadResponse)(nil),         // 3: rangefeed.v1.LoadResponse
-	(*LeaderPoint)(nil),          // 4: rangefeed.v1.LeaderPoint
-	(*LoadRowsRequest)(nil),      // 5: rangefeed.v1.LoadRowsRequest
-	(*LoadRowsResponse)(nil),     // 6: rangefeed.v1.LoadRowsResponse
-	(*CountRequest)(nil),         // 7: rangefeed.v1.CountRequest
-	(*CountResponse)(nil),        // 8: rangefeed.v1.CountResponse
-	(*SurveyRequest)(nil),        // 9: rangefeed.v1.SurveyRequest
-	(*SurveyResponse)(nil),       // 10: rangefeed.v1.SurveyResponse
-	(*ProtectRequest)(nil),       // 11: rangefeed.v1.ProtectRequest
-	(*ProtectResponse)(nil),      // 12: rangefeed.v1.ProtectResponse
-	(*RestoreRecord)(nil),        // 13: rangefeed.v1.RestoreRecord
-	(*FinishRestoreRequest)(nil), // 14: rangefeed.v1.FinishRestoreRequest
-	nil,                          // 15: rangefeed.v1.SurveyResponse.StoresEntry
-	(*StreamTarget)(nil),         // 16: rangefeed.v1.StreamTarget
-	(*ArchiveRows)(nil),          // 17: rangefeed.v1.ArchiveRows
-	(*ArchiveSum)(nil),           // 18: rangefeed.v1.ArchiveSum
-	(*ArchiveOrigin)(nil),        // 19: rangefeed.v1.ArchiveOrigin
-	(*Lineage)(nil),              // 20: rangefeed.v1.Lineage
+	(*Location)(nil),              // 0: rangefeed.v1.Location
+	(*ExportRequest)(nil),         // 1: rangefeed.v1.ExportRequest
+	(*LoadRequest)(nil),           // 2: rangefeed.v1.LoadRequest
+	(*LoadResponse)(nil),          // 3: rangefeed.v1.LoadResponse
+	(*LeaderPoint)(nil),           // 4: rangefeed.v1.LeaderPoint
+	(*LoadRowsRequest)(nil),       // 5: rangefeed.v1.LoadRowsRequest
+	(*LoadRowsResponse)(nil),      // 6: rangefeed.v1.LoadRowsResponse
+	(*CountRequest)(nil),          // 7: rangefeed.v1.CountRequest
+	(*CountResponse)(nil),         // 8: rangefeed.v1.CountResponse
+	(*UpdateStandbyResponse)(nil), // 9: rangefeed.v1.UpdateStandbyResponse
+	(*DemoteRequest)(nil),         // 10: rangefeed.v1.DemoteRequest
+	(*SurveyRequest)(nil),         // 11: rangefeed.v1.SurveyRequest
+	(*SurveyResponse)(nil),        // 12: rangefeed.v1.SurveyResponse
+	(*ProtectRequest)(nil),        // 13: rangefeed.v1.ProtectRequest
+	(*ProtectResponse)(nil),       // 14: rangefeed.v1.ProtectResponse
+	(*RestoreRecord)(nil),         // 15: rangefeed.v1.RestoreRecord
+	(*FinishRestoreRequest)(nil),  // 16: rangefeed.v1.FinishRestoreRequest
+	nil,                           // 17: rangefeed.v1.SurveyResponse.StoresEntry
+	(*StreamTarget)(nil),          // 18: rangefeed.v1.StreamTarget
+	(*ArchiveRows)(nil),           // 19: rangefeed.v1.ArchiveRows
+	(*ArchiveSum)(nil),            // 20: rangefeed.v1.ArchiveSum
+	(*Demotion)(nil),              // 21: rangefeed.v1.Demotion
+	(*ArchiveOrigin)(nil),         // 22: rangefeed.v1.ArchiveOrigin
+	(*Lineage)(nil),               // 23: rangefeed.v1.Lineage
+	(*StandbyRecord)(nil),         // 24: rangefeed.v1.StandbyRecord
 }
 var file_backup_proto_depIdxs = []int32{
-	16, // 0: rangefeed.v1.ExportRequest.target:type_name -> rangefeed.v1.StreamTarget
+	18, // 0: rangefeed.v1.ExportRequest.target:type_name -> rangefeed.v1.StreamTarget
 	0,  // 1: rangefeed.v1.ExportRequest.location:type_name -> rangefeed.v1.Location
-	16, // 2: rangefeed.v1.LoadRequest.target:type_name -> rangefeed.v1.StreamTarget
-	16, // 3: rangefeed.v1.LoadRowsRequest.target:type_name -> rangefeed.v1.StreamTarget
+	18, // 2: rangefeed.v1.LoadRequest.target:type_name -> rangefeed.v1.StreamTarget
+	18, // 3: rangefeed.v1.LoadRowsRequest.target:type_name -> rangefeed.v1.StreamTarget
 	0,  // 4: rangefeed.v1.LoadRowsRequest.location:type_name -> rangefeed.v1.Location
-	17, // 5: rangefeed.v1.LoadRowsRequest.rows:type_name -> rangefeed.v1.ArchiveRows
+	19, // 5: rangefeed.v1.LoadRowsRequest.rows:type_name -> rangefeed.v1.ArchiveRows
 	4,  // 6: rangefeed.v1.LoadRowsRequest.leader:type_name -> rangefeed.v1.LeaderPoint
 	4,  // 7: rangefeed.v1.LoadRowsResponse.leader:type_name -> rangefeed.v1.LeaderPoint
-	16, // 8: rangefeed.v1.CountRequest.target:type_name -> rangefeed.v1.StreamTarget
+	18, // 8: rangefeed.v1.CountRequest.target:type_name -> rangefeed.v1.StreamTarget
 	4,  // 9: rangefeed.v1.CountRequest.leader:type_name -> rangefeed.v1.LeaderPoint
-	18, // 10: rangefeed.v1.CountResponse.rows:type_name -> rangefeed.v1.ArchiveSum
-	18, // 11: rangefeed.v1.CountResponse.changes:type_name -> rangefeed.v1.ArchiveSum
+	20, // 10: rangefeed.v1.CountResponse.rows:type_name -> rangefeed.v1.ArchiveSum
+	20, // 11: rangefeed.v1.CountResponse.changes:type_name -> rangefeed.v1.ArchiveSum
 	4,  // 12: rangefeed.v1.CountResponse.leader:type_name -> rangefeed.v1.LeaderPoint
-	19, // 13: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	15, // 14: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
-	13, // 15: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
-	20, // 16: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
-	19, // 17: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
-	1,  // 18: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
-	2,  // 19: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
-	5,  // 20: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
-	7,  // 21: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
-	9,  // 22: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
-	11, // 23: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
-	13, // 24: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
-	13, // 25: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
-	14, // 26: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
-	17, // 27: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 28: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
-	6,  // 29: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
-	8,  // 30: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
-	10, // 31: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
-	12, // 32: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
-	13, // 33: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
-	13, // 34: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
-	13, // 35: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 13: rangefeed.v1.UpdateStandbyResponse.record:type_name -> rangefeed.v1.RestoreRecord
+	21, // 14: rangefeed.v1.DemoteRequest.demotion:type_name -> rangefeed.v1.Demotion
+	22, // 15: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	17, // 16: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
+	15, // 17: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
+	23, // 18: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
+	22, // 19: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
+	24, // 20: rangefeed.v1.RestoreRecord.standby:type_name -> rangefeed.v1.StandbyRecord
+	1,  // 21: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
+	2,  // 22: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
+	5,  // 23: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
+	7,  // 24: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
+	11, // 25: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
+	13, // 26: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
+	15, // 27: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
+	15, // 28: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
+	16, // 29: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
+	15, // 30: rangefeed.v1.Backups.UpdateStandby:input_type -> rangefeed.v1.RestoreRecord
+	10, // 31: rangefeed.v1.Backups.Demote:input_type -> rangefeed.v1.DemoteRequest
+	10, // 32: rangefeed.v1.Backups.UndoDemotion:input_type -> rangefeed.v1.DemoteRequest
+	19, // 33: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 34: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
+	6,  // 35: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
+	8,  // 36: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
+	12, // 37: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
+	14, // 38: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
+	15, // 39: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
+	15, // 40: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
+	15, // 41: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
+	9,  // 42: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
+	21, // 43: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
+	21, // 44: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
+	33, // [33:45] is the sub-list for method output_type
+	21, // [21:33] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1184,6 +1329,7 @@ func file_backup_proto_init() {
 	}
 	file_archive_proto_init()
 	file_lineage_proto_init()
+	file_standby_proto_init()
 	file_stream_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1191,7 +1337,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -259,6 +259,9 @@ const (
 	Backups_BeginRestore_FullMethodName  = "/rangefeed.v1.Backups/BeginRestore"
 	Backups_NoteRestore_FullMethodName   = "/rangefeed.v1.Backups/NoteRestore"
 	Backups_FinishRestore_FullMethodName = "/rangefeed.v1.Backups/FinishRestore"
+	Backups_UpdateStandby_FullMethodName = "/rangefeed.v1.Backups/UpdateStandby"
+	Backups_Demote_FullMethodName        = "/rangefeed.v1.Backups/Demote"
+	Backups_UndoDemotion_FullMethodName  = "/rangefeed.v1.Backups/UndoDemotion"
 )
 
 // BackupsClient is the client API for Backups service.
@@ -276,6 +279,12 @@ type BackupsClient interface {
 	NoteRestore(ctx context.Context, in *RestoreRecord, opts ...grpc.CallOption) (*RestoreRecord, error)
 	// FinishRestore opens the cluster. If the timeline has changed, it returns the record unfinished.
 	FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*RestoreRecord, error)
+	// UpdateStandby replaces a standby's record if that still has the given revision.
+	UpdateStandby(ctx context.Context, in *RestoreRecord, opts ...grpc.CallOption) (*UpdateStandbyResponse, error)
+	// Demote stops all commits. It returns the demotion, which may be that of an earlier call.
+	Demote(ctx context.Context, in *DemoteRequest, opts ...grpc.CallOption) (*Demotion, error)
+	// UndoDemotion lets the cluster commit again, if its demotion has that final timestamp. The caller has barred its promotion.
+	UndoDemotion(ctx context.Context, in *DemoteRequest, opts ...grpc.CallOption) (*Demotion, error)
 }
 
 type backupsClient struct {
@@ -336,6 +345,36 @@ func (c *backupsClient) FinishRestore(ctx context.Context, in *FinishRestoreRequ
 	return out, nil
 }
 
+func (c *backupsClient) UpdateStandby(ctx context.Context, in *RestoreRecord, opts ...grpc.CallOption) (*UpdateStandbyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpdateStandbyResponse)
+	err := c.cc.Invoke(ctx, Backups_UpdateStandby_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) Demote(ctx context.Context, in *DemoteRequest, opts ...grpc.CallOption) (*Demotion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Demotion)
+	err := c.cc.Invoke(ctx, Backups_Demote_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) UndoDemotion(ctx context.Context, in *DemoteRequest, opts ...grpc.CallOption) (*Demotion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Demotion)
+	err := c.cc.Invoke(ctx, Backups_UndoDemotion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupsServer is the server API for Backups service.
 // All implementations must embed UnimplementedBackupsServer
 // for forward compatibility.
@@ -351,6 +390,12 @@ type BackupsServer interface {
 	NoteRestore(context.Context, *RestoreRecord) (*RestoreRecord, error)
 	// FinishRestore opens the cluster. If the timeline has changed, it returns the record unfinished.
 	FinishRestore(context.Context, *FinishRestoreRequest) (*RestoreRecord, error)
+	// UpdateStandby replaces a standby's record if that still has the given revision.
+	UpdateStandby(context.Context, *RestoreRecord) (*UpdateStandbyResponse, error)
+	// Demote stops all commits. It returns the demotion, which may be that of an earlier call.
+	Demote(context.Context, *DemoteRequest) (*Demotion, error)
+	// UndoDemotion lets the cluster commit again, if its demotion has that final timestamp. The caller has barred its promotion.
+	UndoDemotion(context.Context, *DemoteRequest) (*Demotion, error)
 	mustEmbedUnimplementedBackupsServer()
 }
 
@@ -375,6 +420,15 @@ func (UnimplementedBackupsServer) NoteRestore(context.Context, *RestoreRecord) (
 }
 func (UnimplementedBackupsServer) FinishRestore(context.Context, *FinishRestoreRequest) (*RestoreRecord, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method FinishRestore not implemented")
+}
+func (UnimplementedBackupsServer) UpdateStandby(context.Context, *RestoreRecord) (*UpdateStandbyResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method UpdateStandby not implemented")
+}
+func (UnimplementedBackupsServer) Demote(context.Context, *DemoteRequest) (*Demotion, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Demote not implemented")
+}
+func (UnimplementedBackupsServer) UndoDemotion(context.Context, *DemoteRequest) (*Demotion, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method UndoDemotion not implemented")
 }
 func (UnimplementedBackupsServer) mustEmbedUnimplementedBackupsServer() {}
 func (UnimplementedBackupsServer) testEmbeddedByValue()                 {}
@@ -487,6 +541,60 @@ func _Backups_FinishRestore_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_UpdateStandby_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreRecord)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).UpdateStandby(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_UpdateStandby_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).UpdateStandby(ctx, req.(*RestoreRecord))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_Demote_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DemoteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).Demote(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_Demote_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).Demote(ctx, req.(*DemoteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_UndoDemotion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DemoteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).UndoDemotion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_UndoDemotion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).UndoDemotion(ctx, req.(*DemoteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backups_ServiceDesc is the grpc.ServiceDesc for Backups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -513,6 +621,18 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishRestore",
 			Handler:    _Backups_FinishRestore_Handler,
+		},
+		{
+			MethodName: "UpdateStandby",
+			Handler:    _Backups_UpdateStandby_Handler,
+		},
+		{
+			MethodName: "Demote",
+			Handler:    _Backups_Demote_Handler,
+		},
+		{
+			MethodName: "UndoDemotion",
+			Handler:    _Backups_UndoDemotion_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -35,7 +35,9 @@ type Lineage struct {
 	// A restore is filling the cluster, so its stores refuse all clients. That ends when the cluster gets its parent.
 	Filling bool `protobuf:"varint,4,opt,name=filling,proto3" json:"filling,omitempty"`
 	// The stores that a recovery has given up, in order. They get no timestamps, and no store listens to them.
-	WrittenOff    []uint64 `protobuf:"varint,5,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	WrittenOff []uint64 `protobuf:"varint,5,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	// Present while the cluster is demoted.
+	Demotion      *Demotion `protobuf:"bytes,6,opt,name=demotion,proto3" json:"demotion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,84 @@ func (x *Lineage) GetWrittenOff() []uint64 {
 	return nil
 }
 
+func (x *Lineage) GetDemotion() *Demotion {
+	if x != nil {
+		return x.Demotion
+	}
+	return nil
+}
+
+// A Demotion ends a cluster's history, so that a standby can continue it.
+type Demotion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No commit and no checkpoint lies above this.
+	Final uint64 `protobuf:"varint,1,opt,name=final,proto3" json:"final,omitempty"`
+	// The backup location that decides between a promotion and the undoing, and how many steps of handovers it held at the start.
+	Url           string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	S3Endpoint    string `protobuf:"bytes,3,opt,name=s3_endpoint,json=s3Endpoint,proto3" json:"s3_endpoint,omitempty"`
+	Steps         uint64 `protobuf:"varint,4,opt,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Demotion) Reset() {
+	*x = Demotion{}
+	mi := &file_lineage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Demotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Demotion) ProtoMessage() {}
+
+func (x *Demotion) ProtoReflect() protoreflect.Message {
+	mi := &file_lineage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Demotion.ProtoReflect.Descriptor instead.
+func (*Demotion) Descriptor() ([]byte, []int) {
+	return file_lineage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Demotion) GetFinal() uint64 {
+	if x != nil {
+		return x.Final
+	}
+	return 0
+}
+
+func (x *Demotion) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Demotion) GetS3Endpoint() string {
+	if x != nil {
+		return x.S3Endpoint
+	}
+	return ""
+}
+
+func (x *Demotion) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
 // An Ancestor is a cluster from which the next in the lineage was restored.
 type Ancestor struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -119,7 +199,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_lineage_proto_msgTypes[1]
+	mi := &file_lineage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +211,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[1]
+	mi := &file_lineage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +224,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{1}
+	return file_lineage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Ancestor) GetClusterId() uint64 {
@@ -186,7 +266,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_lineage_proto_msgTypes[2]
+	mi := &file_lineage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +278,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[2]
+	mi := &file_lineage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +291,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{2}
+	return file_lineage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Loss) GetId() string {
@@ -253,7 +333,7 @@ var File_lineage_proto protoreflect.FileDescriptor
 
 const file_lineage_proto_rawDesc = "" +
 	"\n" +
-	"\rlineage.proto\x12\frangefeed.v1\"\xc5\x01\n" +
+	"\rlineage.proto\x12\frangefeed.v1\"\xf9\x01\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x124\n" +
@@ -261,7 +341,14 @@ const file_lineage_proto_rawDesc = "" +
 	"\x06losses\x18\x03 \x03(\v2\x12.rangefeed.v1.LossR\x06losses\x12\x18\n" +
 	"\afilling\x18\x04 \x01(\bR\afilling\x12\x1f\n" +
 	"\vwritten_off\x18\x05 \x03(\x04R\n" +
-	"writtenOff\"f\n" +
+	"writtenOff\x122\n" +
+	"\bdemotion\x18\x06 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\"i\n" +
+	"\bDemotion\x12\x14\n" +
+	"\x05final\x18\x01 \x01(\x04R\x05final\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1f\n" +
+	"\vs3_endpoint\x18\x03 \x01(\tR\n" +
+	"s3Endpoint\x12\x14\n" +
+	"\x05steps\x18\x04 \x01(\x04R\x05steps\"f\n" +
 	"\bAncestor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x16\n" +
@@ -286,20 +373,22 @@ func file_lineage_proto_rawDescGZIP() []byte {
 	return file_lineage_proto_rawDescData
 }
 
-var file_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_lineage_proto_goTypes = []any{
 	(*Lineage)(nil),  // 0: rangefeed.v1.Lineage
-	(*Ancestor)(nil), // 1: rangefeed.v1.Ancestor
-	(*Loss)(nil),     // 2: rangefeed.v1.Loss
+	(*Demotion)(nil), // 1: rangefeed.v1.Demotion
+	(*Ancestor)(nil), // 2: rangefeed.v1.Ancestor
+	(*Loss)(nil),     // 3: rangefeed.v1.Loss
 }
 var file_lineage_proto_depIdxs = []int32{
-	1, // 0: rangefeed.v1.Lineage.ancestors:type_name -> rangefeed.v1.Ancestor
-	2, // 1: rangefeed.v1.Lineage.losses:type_name -> rangefeed.v1.Loss
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: rangefeed.v1.Lineage.ancestors:type_name -> rangefeed.v1.Ancestor
+	3, // 1: rangefeed.v1.Lineage.losses:type_name -> rangefeed.v1.Loss
+	1, // 2: rangefeed.v1.Lineage.demotion:type_name -> rangefeed.v1.Demotion
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_lineage_proto_init() }
@@ -313,7 +402,7 @@ func file_lineage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineage_proto_rawDesc), len(file_lineage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,8 @@ const (
 	Cause_CAUSE_STALLED Cause = 6
 	// Control hears the range's leader, and the capture node does not. No store gives this cause.
 	Cause_CAUSE_BROKEN_LINK Cause = 7
+	// The feed has reached the end of a demoted cluster's history. No store gives this cause.
+	Cause_CAUSE_DEMOTED Cause = 8
 )
 
 // Enum value maps for Cause.
@@ -51,6 +53,7 @@ var (
 		5: "CAUSE_NO_LEADER",
 		6: "CAUSE_STALLED",
 		7: "CAUSE_BROKEN_LINK",
+		8: "CAUSE_DEMOTED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -61,6 +64,7 @@ var (
 		"CAUSE_NO_LEADER":   5,
 		"CAUSE_STALLED":     6,
 		"CAUSE_BROKEN_LINK": 7,
+		"CAUSE_DEMOTED":     8,
 	}
 )
 
@@ -501,7 +505,7 @@ const file_range_proto_rawDesc = "" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x121\n" +
 	"\blaggards\x18\x02 \x03(\v2\x15.rangefeed.v1.LaggardR\blaggards\x124\n" +
 	"\x16covered_without_quorum\x18\x03 \x01(\rR\x14coveredWithoutQuorum\x12#\n" +
-	"\rwaited_micros\x18\x04 \x03(\x04R\fwaitedMicros*\xac\x01\n" +
+	"\rwaited_micros\x18\x04 \x03(\x04R\fwaitedMicros*\xbf\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -511,7 +515,8 @@ const file_range_proto_rawDesc = "" +
 	"\rCAUSE_MERGING\x10\x04\x12\x13\n" +
 	"\x0fCAUSE_NO_LEADER\x10\x05\x12\x11\n" +
 	"\rCAUSE_STALLED\x10\x06\x12\x15\n" +
-	"\x11CAUSE_BROKEN_LINK\x10\aB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\x11CAUSE_BROKEN_LINK\x10\a\x12\x11\n" +
+	"\rCAUSE_DEMOTED\x10\bB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_range_proto_rawDescOnce sync.Once

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -233,7 +234,7 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 		if err == nil && r.Until > now {
 			return httpapi.BadRequest("until (%s) is ahead of the oracle (%s); only the past can be audited", r.Until, now)
 		}
-		return err
+		return cmp.Or(err, s.checkFinal(r.Until))
 	})
 	if err != nil {
 		return change.Sum{}, err

@@ -201,7 +201,8 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 		if now, err = s.cfg.Control.Checked(ctx, now); err != nil {
 			return err
 		}
-		r.From = now
+		view, _ := s.cfg.Control.View()
+		r.From = min(now, view.Lineage.Final())
 	}
 	// A position of another history may also be ahead of the oracle or below the
 	// horizon, and the advice for those would hide what has happened.
@@ -257,7 +258,8 @@ func (s *Server) now(ctx context.Context) (now timestamp.TS, err error) {
 		}
 		return err
 	})
-	return now, err
+	view, _ := s.cfg.Control.View()
+	return min(now, view.Lineage.Final()), err // Callers begin or end a feed there.
 }
 
 // nowAtLeast returns a fresh timestamp, which is above ts unless that is more

@@ -25,14 +25,19 @@ func ReleaseBackup(r *pb.HorizonRecord, ts timestamp.TS) {
 	}
 }
 
-// Inherit is for a cluster that has been restored from a backup, whose timestamp becomes the horizon. History is held
-// for the parent's consumers. Their acknowledgements stay below the horizon, so each must bring its own position.
-func Inherit(r *pb.HorizonRecord, parent *pb.ArchiveOrigin) {
+// Inherit is for a cluster that has been restored from a backup, below whose timestamp it has no history. History is held for the parent's
+// consumers. Unless the cluster has all of the parent's commits, a reader may have had some that it lacks. So their
+// acknowledgements are then put below the horizon, and each must bring its own position.
+func Inherit(r *pb.HorizonRecord, parent *pb.ArchiveOrigin, lossless bool) {
 	ReleaseBackup(r, timestamp.TS(parent.Ts))
 	r.Horizon = max(r.Horizon, parent.Ts)
 	for _, h := range parent.Consumers {
 		if i, found := search(r, h.Name); !found && len(r.Holds) < MaxHolds && h.Expires >= parent.Ts && !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) {
-			r.Holds = slices.Insert(r.Holds, i, &pb.Hold{Name: h.Name, Ts: h.Ts, Restarted: parent.Ts, Owner: h.Owner, Place: h.Place})
+			hold := &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Place: h.Place}
+			if !lossless || h.Ts < r.Horizon {
+				hold.Ts, hold.Restarted, hold.Provisional = min(h.Ts, r.Horizon-1), max(h.HeldFrom(), r.Horizon), false
+			}
+			r.Holds = slices.Insert(r.Holds, i, hold)
 		}
 	}
 }

@@ -32,6 +32,9 @@ type Break struct {
 	WriteOff []uint64
 	// Rebuilt, if set, says that an empty control takes over the parent's stores. Inherited then reach up to the present.
 	Rebuilt *Rebuilt
+	// Demote, if set, ends the cluster's history, at a timestamp that Declare chooses. Resume undoes that.
+	Demote *pb.Demotion
+	Resume bool
 }
 
 // Rebuilt is what the stores remember of a control whose disks are lost.
@@ -70,6 +73,10 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 		if b.Fill {
 			lineage = lineage.Fill()
 		}
+		if b.Demote != nil || b.Resume {
+			// A capture node that has yet to hear of the demotion hands out no checkpoint above the ceiling.
+			lineage = lineage.Demoted(b.Demote, max(timelines.Ceiling(), end))
+		}
 		inheritedTo := b.LostFrom
 		if b.Rebuilt != nil {
 			lineage, inheritedTo, r.RevisionBase = b.Rebuilt.Lineage, end, b.Rebuilt.Revision+1
@@ -97,4 +104,16 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 		now, err = o.NextForNode(ctx, 1)
 	}
 	return err
+}
+
+// Final returns the end of the cluster's history, or 0 unless it is demoted. Only the holder knows. It learns
+// that with its next mark, and so before it has a timestamp above it.
+func (o *Oracle) Final() timestamp.TS { return timestamp.TS(o.final.Load()) }
+
+// checkFinal keeps from clients the timestamps at which they could commit on a store that has not heard of a demotion.
+func checkFinal(ctx context.Context, ts, final timestamp.TS) error {
+	if final != 0 && ts > final && ctx.Value(clientKey{}) != nil {
+		return pb.ErrDemoted
+	}
+	return nil
 }

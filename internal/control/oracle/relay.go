@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -78,7 +79,7 @@ func (o *Oracle) forward(ctx context.Context, count uint32) (timestamp.TS, error
 		streamCtx, s.close = context.WithCancel(streamCtx)
 	}
 	stop := context.AfterFunc(ctx, s.close)
-	ts, err := o.exchange(streamCtx, &s, holder, &pb.TimestampsRequest{Count: count, Forwarded: true, OnlyTime: ctx.Value(onlyTimeKey{}) != nil})
+	reply, err := o.exchange(streamCtx, &s, holder, &pb.TimestampsRequest{Count: count, Forwarded: true, OnlyTime: ctx.Value(onlyTimeKey{}) != nil})
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -87,28 +88,29 @@ func (o *Oracle) forward(ctx context.Context, count uint32) (timestamp.TS, error
 	} else {
 		s.close()
 	}
-	return ts, err
+	ts := timestamp.TS(reply.GetLast())
+	return ts, cmp.Or(err, checkFinal(ctx, ts, timestamp.TS(reply.GetFinal())))
 }
 
-func (o *Oracle) exchange(ctx context.Context, s *relayStream, holder string, req *pb.TimestampsRequest) (timestamp.TS, error) {
+func (o *Oracle) exchange(ctx context.Context, s *relayStream, holder string, req *pb.TimestampsRequest) (*pb.TimestampsResponse, error) {
 	if s.Control_TimestampsClient == nil {
 		conn, err := o.cfg.Dial(holder)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		if s.Control_TimestampsClient, err = pb.NewControlClient(conn).Timestamps(ctx); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	if err := s.Send(req); err != nil {
-		return 0, err
+		return nil, err
 	}
 	reply, err := s.Recv()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if reply.Last == 0 || reply.ClusterId != o.cfg.Quorum.ClusterID() {
-		return 0, errors.New(holder + " is no longer the oracle")
+		return nil, errors.New(holder + " is no longer the oracle")
 	}
-	return timestamp.TS(reply.Last), nil
+	return reply, nil
 }

@@ -193,5 +193,8 @@ func (o office) Take(count uint32) (timestamp.TS, bool) {
 		return 0, false
 	}
 	last, ok := o.clock.take(count, count, physical)
+	if final := o.oracle.Final(); final != 0 && last > final {
+		return 0, false
+	}
 	return last, ok && last-timestamp.TS(count) >= timestamp.TS(o.oracle.awaited.Load())
 }

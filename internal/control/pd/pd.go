@@ -220,7 +220,9 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 			last, err = next(ctx, req.Count)
 		}
 		cancel()
-		if err != nil {
+		if errors.Is(err, pb.ErrDemoted) {
+			return status.Error(codes.FailedPrecondition, err.Error())
+		} else if err != nil {
 			// Clients look for these words to know that they should ask who leads.
 			return status.Error(codes.Unavailable, fmt.Sprint("not leader: ", err))
 		}

@@ -13,6 +13,9 @@ import (
 // stuck is the lag that is more than a failover.
 const stuck = 5 * time.Second
 
+// standbyStuck is the lag of a standby that is more than the log's usual interval.
+const standbyStuck = time.Minute
+
 // A verdict says in plain words how the checkpoint is doing.
 type verdict struct {
 	Tone     string `json:"tone"` // good, slow or bad.
@@ -45,6 +48,14 @@ func (r Reading) judgeCheckpoint() verdict {
 		return verdict{"bad", "This control node has not heard of any range yet.", "It learns of each from the store that leads it."}
 	case r.Ranges == 0:
 		return verdict{"slow", "Waiting for stores.", fmt.Sprintf("The first range is created once three have joined; %d have.", len(r.Stores))}
+	case r.Standby != nil:
+		v := verdict{"good", "This cluster is a " + r.DescribeRole() + ".", "It serves no writer and no consumer until it is promoted."}
+		if r.Standby.Obstacle != "" || r.Standby.LagSeconds > standbyStuck.Seconds() {
+			v.Tone = "bad"
+		}
+		return v
+	case r.DemotedAt != 0:
+		return verdict{"slow", "This cluster was " + r.DescribeRole() + ".", "Its standby can be promoted with no loss. Until then, the demotion can be undone."}
 	case r.WritersWait != "":
 		return verdict{"bad", "Nothing commits.", "The reason is that " + r.WritersWait + "."}
 	case slowest == nil:

@@ -84,9 +84,10 @@ type stage struct {
 	backingUp     sync.Mutex
 	backedUpMB    float64
 	silenced      []*cluster.Node
-	plannedSurges []surge     // For the session, once there is one.
-	hotCommits    map[int]int // On the hot key, in each second.
-	shownInStatus []bool      // Whether status showed the scenario's symptom, in each second.
+	standby       *standbySite // Nil unless the scenario has one.
+	plannedSurges []surge      // For the session, once there is one.
+	hotCommits    map[int]int  // On the hot key, in each second.
+	shownInStatus []bool       // Whether status showed the scenario's symptom, in each second.
 }
 
 // Run plays a scenario in this process, and returns its checked figures.
@@ -255,7 +256,7 @@ func (st *stage) tearDown() error {
 	if st.cluster == nil {
 		return nil
 	}
-	return errors.Join(st.cluster.Crashed(), st.cluster.Close())
+	return errors.Join(st.standby.close(), st.cluster.Crashed(), st.cluster.Close())
 }
 
 // endOnCrash spares the wait for a run whose figures would be void.

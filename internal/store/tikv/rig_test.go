@@ -68,7 +68,7 @@ func (s *store) Cluster() uint64          { return 1 }
 func (s *store) ID() uint64               { return 1 }
 func (s *store) Stopped() <-chan struct{} { return s.stopped }
 
-func (s *store) Restoring() bool { return false }
+func (s *store) Lineage() timeline.Lineage { return timeline.Lineage{} }
 
 func (s *store) Timelines() timeline.Chain { return timeline.Chain{{Id: 5}, {Id: 6}} }
 

@@ -179,7 +179,7 @@ func (r *Range) lockPart(p *Part, past *records) Outcome {
 	req, start := p.req, timestamp.TS(p.req.StartVersion)
 	switch {
 	case p.readAt < r.First:
-		return Outcome{Reply: BeginAgain(ErrRestarted)}
+		return r.refuseEarlier()
 	case p.readAt <= r.Horizon:
 		return Outcome{Reply: BeginAgain(errReadTooOld), Certain: true}
 	}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/internal/archive"
+)
+
+func init() { register(newDemote) }
+
+func newDemote() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "demote",
+		Short: "Stop all commits, so that a standby can take over with no loss",
+		Long: `Wait until a standby of the backup location is up to date, end the history of the cluster
+that --control names, and wait until the log has all of it. Then run "rangefeed promote"
+on the standby. If the command is interrupted, run it again.
+
+A demoted cluster refuses reads and writes, through restarts too. Its feeds deliver
+every commit, and then stand still.
+
+With --undo it commits again. That is refused once a standby has been promoted, and
+afterwards no standby can be promoted without --force. The location decides which came first.`,
+		Example: `  rangefeed demote --to s3://vault/rangefeed
+  rangefeed demote --undo`,
+		Args: cobra.NoArgs,
+	}
+	flags, open := newAdminFlags(cmd), locationFlags(cmd, "to")
+	force := cmd.Flags().Bool("force", false, "only stop all commits, and wait for neither a standby nor the log")
+	undo := cmd.Flags().Bool("undo", false, "let the cluster commit again, unless a standby has been promoted")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *undo {
+			return undoDemotion(cmd, flags)
+		}
+		to, err := open()
+		if err != nil {
+			return err
+		}
+		cluster, err := flags.connectForBackups()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		d, err := cluster.Demote(cmd.Context(), to, *force)
+		if err != nil {
+			return unlessInterrupted(cmd, err)
+		}
+		next := "Now run `rangefeed promote` on the standby."
+		if d.Promoted != 0 {
+			next = fmt.Sprintf("Cluster %d has been promoted.", d.Promoted)
+		} else if !d.Promotable {
+			next = "For a promotion with no loss, run this again without --force."
+		}
+		return flags.print(cmd, d, "Demoted. The cluster's history ends at %s.\n%s", archive.Moment(d.At), next)
+	}
+	return cmd
+}
+
+func undoDemotion(cmd *cobra.Command, flags adminFlags) error {
+	if err := refuseUnused(cmd, "with --undo, which uses the demotion's own location", "to", "s3-endpoint", "force"); err != nil {
+		return err
+	}
+	cluster, err := flags.connectForBackups()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	undone, err := cluster.UndoDemotion(cmd.Context())
+	if err != nil {
+		return unlessInterrupted(cmd, err)
+	}
+	text := "The cluster is not demoted."
+	if undone {
+		text = "The demotion is undone, and the cluster commits again."
+	}
+	return flags.print(cmd, map[string]bool{"undone": undone}, "%s", text)
+}

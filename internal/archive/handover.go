@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Handover says which cluster has the right to write. The location decides that, since it is all that the clusters share.
+// Its steps are numbered files, each created only if it is absent, by a command that has read all before it.
+// So of the promotion after a demotion and the undoing of that demotion, only one can be recorded.
+type Handover struct {
+	Steps uint64
+	// Demotion describes the cluster at the end of its history. It is nil unless a standby can be, or was, promoted with no loss.
+	Demotion *pb.ArchiveOrigin
+	// Promoted is the standby that has taken over, or 0.
+	Promoted uint64
+	// undone is the final timestamp of the last demotion that was.
+	undone uint64
+}
+
+func handoverPath(step uint64) string { return fmt.Sprint("handover/", step) }
+
+// Handover reads all steps.
+func (a *Archive) Handover(ctx context.Context) (h Handover, _ error) {
+	steps, err := a.listNumbers(ctx, "handover")
+	if err != nil || len(steps) == 0 {
+		return h, err
+	}
+	for h.Steps < steps[len(steps)-1] {
+		h.Steps++
+		var s pb.ArchiveHandover
+		if err := a.read(ctx, handoverPath(h.Steps), &s); err != nil {
+			return h, err
+		}
+		switch s.Step {
+		case pb.ArchiveHandover_STEP_BEGUN:
+		case pb.ArchiveHandover_STEP_DEMOTED:
+			h.Demotion = s.Origin
+		case pb.ArchiveHandover_STEP_UNDONE:
+			h.Demotion, h.undone = nil, s.Origin.GetTs()
+		case pb.ArchiveHandover_STEP_PROMOTED:
+			h.Demotion, h.Promoted = s.Origin, s.Standby
+		default:
+			return h, a.faultf(handoverPath(h.Steps), "was written by a later release")
+		}
+	}
+	return h, nil
+}
+
+// handOver appends the step that next chooses, unless that is nil, and returns how many there then are.
+func (a *Archive) handOver(ctx context.Context, next func(Handover) (*pb.ArchiveHandover, error)) (uint64, error) {
+	for {
+		h, err := a.Handover(ctx)
+		if err != nil {
+			return 0, err
+		}
+		step, problem := next(h)
+		if problem != nil {
+			return 0, &FileError{a.String(), problem}
+		} else if step == nil {
+			return h.Steps, nil
+		}
+		if _, err := a.write(ctx, handoverPath(h.Steps+1), step); !errors.Is(err, fs.ErrExist) || ctx.Err() != nil {
+			return h.Steps + 1, err
+		}
+	}
+}
+
+var errUndone = errors.New("records that the demotion has been undone: if that cluster does not commit yet, run `rangefeed demote --undo` on it again")
+
+// BeginDemotion returns the number of steps that UndoDemotion must find, so that no empty directory can stand in for the location.
+func (a *Archive) BeginDemotion(ctx context.Context) (steps uint64, _ error) {
+	return a.handOver(ctx, func(Handover) (*pb.ArchiveHandover, error) {
+		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_BEGUN}, nil
+	})
+}
+
+// CompleteDemotion lets a standby be promoted with no loss, at the origin's timestamp.
+func (a *Archive) CompleteDemotion(ctx context.Context, origin *pb.ArchiveOrigin) error {
+	_, err := a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
+		if h.undone >= origin.Ts {
+			return nil, errUndone
+		} else if h.Promoted != 0 || h.Demotion.GetTs() == origin.Ts {
+			return nil, nil
+		}
+		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_DEMOTED, Origin: origin}, nil
+	})
+	return err
+}
+
+// UndoDemotion fails if a standby has been promoted. Otherwise none can be any longer, except by force.
+func (a *Archive) UndoDemotion(ctx context.Context, d *pb.Demotion) error {
+	_, err := a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
+		switch {
+		case h.Steps < d.Steps:
+			return nil, errors.New("has no record of the demotion, so it cannot show that no standby has been promoted: run this where the location can be reached")
+		case h.Promoted != 0:
+			return nil, fmt.Errorf("records that cluster %d has been promoted, so this one must never commit again. "+
+				"If that one does not serve yet, run `rangefeed promote` on it again", h.Promoted)
+		case h.undone >= d.Final:
+			return nil, nil
+		}
+		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_UNDONE, Origin: &pb.ArchiveOrigin{Ts: d.Final}}, nil
+	})
+	return err
+}
+
+// Promote gives a standby the right to write, after a demotion that still stands or, if that is nil, by force.
+func (a *Archive) Promote(ctx context.Context, standby uint64, demotion *pb.ArchiveOrigin) error {
+	_, err := a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
+		switch {
+		case h.Promoted == standby:
+			return nil, nil
+		case h.Promoted != 0:
+			return nil, fmt.Errorf("records that another standby, cluster %d, has been promoted: if that one is lost for good, give --force --offline", h.Promoted)
+		case demotion != nil && h.Demotion.GetTs() != demotion.Ts:
+			return nil, errUndone
+		}
+		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_PROMOTED, Origin: demotion, Standby: standby}, nil
+	})
+	return err
+}

@@ -1,0 +1,160 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// maxDemotionLag is how far a standby may trail when a demotion begins. Nothing commits while it loads that much.
+const maxDemotionLag = time.Minute
+
+// Demoted describes a cluster that commits nothing.
+type Demoted struct {
+	// At is where its history ends.
+	At timestamp.TS `json:"at"`
+	// Promotable says that a standby can now be promoted with no loss. Promoted is the one that has been, or 0.
+	Promotable bool   `json:"promotable"`
+	Promoted   uint64 `json:"promoted,string,omitempty"`
+}
+
+// Demote ends the cluster's history, and lets a standby of the location continue it. It goes on with a demotion
+// that has begun. With force it only ends the history, and waits for neither a standby nor the log.
+func (c *Cluster) Demote(ctx context.Context, to *archive.Archive, force bool) (*Demoted, error) {
+	if owner, err := to.Cluster(ctx); err != nil {
+		return nil, err
+	} else if owner != c.id() {
+		return nil, fmt.Errorf("%s holds the backups of cluster %d, and this is cluster %d, so nothing was changed", to, owner, c.id())
+	}
+	h, err := to.Handover(ctx)
+	if err != nil {
+		return nil, err
+	}
+	onlyStop, d := force || h.Promoted != 0, c.latest.Load().Lineage.GetDemotion()
+	if d == nil {
+		if !onlyStop {
+			if err := c.awaitStandby(ctx, to); err != nil {
+				return nil, fmt.Errorf("%w. The cluster was not demoted", err)
+			}
+		}
+		if d, err = c.beginDemotion(ctx, to); err != nil {
+			return nil, err
+		}
+	}
+	// Only one location may decide, or one could allow the promotion and another the undoing.
+	if decides, err := archive.Open(d.Url, d.S3Endpoint); err != nil || decides.Place() != to.Place() {
+		return nil, fmt.Errorf("the cluster is demoted in favour of a standby of %s: give that location, or undo the demotion first", d.Url)
+	}
+	final := timestamp.TS(d.Final)
+	c.log.Info("the cluster takes no more transactions", "history_ends", archive.Moment(final))
+	if err := c.awaitTimestamp(ctx, final); err != nil {
+		return nil, err
+	}
+	if !onlyStop {
+		if err := c.completeDemotion(ctx, to, final); err != nil {
+			return nil, fmt.Errorf("%w. Run the command again, or go back with `rangefeed demote --undo`", err)
+		}
+	}
+	return &Demoted{final, !onlyStop, h.Promoted}, nil
+}
+
+// awaitStandby returns once a standby has shown that it follows the log closely, and can serve the cluster's consumers.
+func (c *Cluster) awaitStandby(ctx context.Context, to *archive.Archive) error {
+	began := c.latest.Load().Origin.Ts
+	c.log.Info("waiting for a standby to reach the present")
+	return c.useLocation(ctx, func() error {
+		notes, err := to.Standbys(ctx)
+		if err != nil {
+			return err
+		} else if len(notes) == 0 {
+			return refusal{fmt.Errorf("no standby follows %s: start one with `rangefeed standby`, or give --force to stop all commits without one", to)}
+		}
+		now, err := c.survey(ctx)
+		if err != nil {
+			return err
+		}
+		var obstacles []error
+		for _, note := range notes {
+			obstacle := checkStandby(note, began, now)
+			if obstacle == nil {
+				return nil
+			}
+			obstacles = append(obstacles, fmt.Errorf("standby %d %w", note.Cluster, obstacle))
+		}
+		return errors.Join(obstacles...)
+	})
+}
+
+func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse) error {
+	if note.Reached == 0 {
+		return errors.New("has yet to load its backup")
+	}
+	if reached := timestamp.TS(note.Reached); note.Reached < began || timestamp.TS(now.Origin.Ts).Sub(reached) > maxDemotionLag {
+		return fmt.Errorf("has reached only %s: see that `rangefeed sink backup` and `rangefeed standby` are running", archive.Moment(reached))
+	}
+	for _, h := range consumersOf(now.Origin) {
+		if now.Horizon <= h.HeldFrom() && h.HeldFrom() < note.Horizon {
+			return fmt.Errorf("has the history only from %s, and consumer %q has not come so far: let that catch up, or remove it with `rangefeed consumer delete`",
+				archive.Moment(timestamp.TS(note.Horizon)), h.Name)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) beginDemotion(ctx context.Context, to *archive.Archive) (*pb.Demotion, error) {
+	d := &pb.Demotion{Url: to.Location().Url, S3Endpoint: to.Location().S3Endpoint}
+	if err := c.useLocation(ctx, func() (err error) {
+		d.Steps, err = to.BeginDemotion(ctx)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return askControl(ctx, c, pb.BackupsClient.Demote, &pb.DemoteRequest{Cluster: c.id(), Demotion: d})
+}
+
+// completeDemotion records the demotion in the location, once the log has every commit.
+func (c *Cluster) completeDemotion(ctx context.Context, to *archive.Archive, final timestamp.TS) error {
+	c.log.Info("waiting for the log to reach the end of the history")
+	return c.useLocation(ctx, func() error {
+		last, err := to.Tail(c.id(), final-1).Next(ctx, final)
+		if err != nil {
+			return err
+		}
+		now, err := c.survey(ctx)
+		switch {
+		case err != nil:
+			return err
+		case timeline.Lineage{Lineage: now.Lineage}.Final() != final:
+			return refusal{errors.New("another command has undone the demotion")}
+		case last.Until < final:
+			return cmp.Or(last.Obstacle, fmt.Errorf("the log has yet to reach %s: see that `rangefeed sink backup` is running", archive.Moment(final)))
+		}
+		return to.CompleteDemotion(ctx, &pb.ArchiveOrigin{Cluster: c.id(), Ts: uint64(final), Timelines: now.Origin.Timelines, Consumers: consumersOf(now.Origin)})
+	})
+}
+
+// UndoDemotion lets the cluster commit again, unless a standby has been promoted. It reports whether the cluster was demoted.
+func (c *Cluster) UndoDemotion(ctx context.Context) (bool, error) {
+	d := c.latest.Load().Lineage.GetDemotion()
+	if c.latest.Load().Restore.Unfinished() {
+		return false, pb.ErrRestoring
+	} else if d == nil {
+		return false, nil
+	}
+	decides, err := archive.Open(d.Url, d.S3Endpoint)
+	if err == nil {
+		err = c.useLocation(ctx, func() error { return decides.UndoDemotion(ctx, d) })
+	}
+	if err == nil {
+		c.log.Info("no standby can be promoted after this demotion any longer; opening the cluster")
+		_, err = askControl(ctx, c, pb.BackupsClient.UndoDemotion, &pb.DemoteRequest{Cluster: c.id(), Demotion: d})
+	}
+	return true, err
+}

@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// PromoteOptions say what a promotion may do without. The zero value allows no loss.
+type PromoteOptions struct {
+	// Force does without a demotion, and Offline without the location too.
+	Force, Offline bool
+}
+
+// Promoted describes a standby that serves.
+type Promoted struct {
+	client.Restore
+	// At is how far it has its parent's history. It is Lossless if that history ends there.
+	At       timestamp.TS `json:"at"`
+	Lossless bool         `json:"lossless"`
+}
+
+// Promote has a standby load the rest of the log, and serve. It only ever goes forwards, so it may be repeated.
+func (c *Cluster) Promote(ctx context.Context, o PromoteOptions) (*Promoted, error) {
+	record := c.latest.Load().Restore.GetStandby()
+	if record == nil {
+		return nil, errors.New("this cluster is not a standby, so nothing was changed: see that --control names the standby")
+	} else if c.latest.Load().Lineage.GetDemotion() != nil {
+		return nil, pb.ErrDemoted
+	} else if record.Proven == nil || record.Url == "" {
+		return nil, errors.New("this standby has yet to load its backup: let `rangefeed standby` finish that")
+	}
+	from, err := archive.Open(record.Url, record.S3Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	s := c.newStandby(from)
+	if !record.Sealed {
+		err = s.takeOver(ctx, o)
+	}
+	if err == nil && s.record.Unfinished() && !s.record.Standby.Lossless {
+		err = s.completeSealed(ctx)
+	}
+	for err == nil && s.record.Unfinished() { // What is proven stays so in a later timeline.
+		var now *pb.SurveyResponse
+		if now, err = c.survey(ctx); err == nil {
+			s.record, err = askControl(ctx, c, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: c.id(), Timeline: timeline.Chain(now.Origin.Timelines).Current()})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	serving, err := c.awaitServing(ctx)
+	return &Promoted{serving, timestamp.TS(s.record.At), s.record.Standby.Lossless}, err
+}
+
+// takeOver gets the right to write, and fixes how much of the parent's history the standby will have.
+func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
+	if o.Offline {
+		return s.seal(ctx, nil)
+	}
+	var h archive.Handover
+	if err := s.useLocation(ctx, func() (err error) {
+		if _, err = s.from.Cluster(ctx); err == nil {
+			h, err = s.from.Handover(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("%w. To promote the standby as it is, without the location, give --force --offline", err)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	demotion := h.Demotion
+	if demotion == nil && !o.Force {
+		return fmt.Errorf("%s records no finished demotion of cluster %d, so nothing was changed. Run `rangefeed demote` on that cluster or, "+
+			"if it is lost, give --force to accept the loss of its last commits", s.from, s.record.Parent.Cluster)
+	}
+	s.log.Info("loading the rest of the log", "from", archive.Moment(s.reached()))
+	err := s.loadRest(ctx, timestamp.Max)
+	if final := timestamp.TS(demotion.GetTs()); demotion != nil && s.reached() == final {
+		err = nil
+	} else if demotion != nil && err == nil {
+		err = logObstacle{fmt.Errorf("the log ends at %s, and the demotion was at %s", archive.Moment(s.reached()), archive.Moment(final))}
+	}
+	switch blocked := errors.As(err, new(logObstacle)); {
+	case blocked && o.Force:
+		s.log.Warn("the rest of the log is given up", "because", err)
+		demotion = nil
+	case blocked:
+		return fmt.Errorf("%w. Mend that, undo the demotion, or give --force to accept the loss of what follows %s", err, archive.Moment(s.reached()))
+	case err != nil:
+		return err
+	}
+	if demotion != nil { // The demotion can still be undone if this fails.
+		s.log.Info("counting the last changes again")
+		if err := s.prove(ctx, true); err != nil {
+			return err
+		}
+	}
+	if err := s.useLocation(ctx, func() error { return s.from.Promote(ctx, s.id(), demotion) }); err != nil {
+		return err
+	}
+	return s.seal(ctx, demotion)
+}
+
+// loadRest is load, up to the end of the log. It waits out the failures of the location that may pass.
+func (s *standby) loadRest(ctx context.Context, until timestamp.TS) error {
+	return s.retry(ctx, func() error {
+		err := s.load(ctx, until, false)
+		if obstacle, ok := errors.AsType[logObstacle](err); err == nil || ok && !archive.IsFinal(obstacle.error) {
+			return obstacle.error
+		}
+		return refusal{err}
+	})
+}
+
+// seal stops the standby from following the log any further. Its demotion is nil if the promotion is forced.
+func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin) error {
+	s.log.Info("promoting the standby")
+	return s.update(ctx, func(r *pb.RestoreRecord) error {
+		if r.Standby.Sealed {
+			return nil
+		}
+		r.Standby.Sealed, r.Standby.Lossless = true, demotion.GetTs() == r.At
+		known := r.Parent
+		if r.Standby.Lossless {
+			known = demotion
+		}
+		r.Parent.Timelines, r.Parent.Consumers = archive.TimelinesUpTo(known, r.Standby.Timelines, timestamp.TS(r.At)), known.Consumers
+		r.Standby.Timelines = nil
+		return nil
+	})
+}
+
+// completeSealed loads and proves what some command had begun to load when a promotion was forced.
+func (s *standby) completeSealed(ctx context.Context) error {
+	if at := timestamp.TS(s.record.At); s.reached() < at {
+		if err := s.loadRest(ctx, at); s.reached() < at {
+			return errors.Join(fmt.Errorf("the standby holds only some of the changes from %s to %s, and cannot serve until it has read the rest from %s",
+				archive.Moment(s.reached()), archive.Moment(at), s.from), err)
+		}
+	}
+	s.log.Info("counting the last changes again")
+	return s.prove(ctx, true)
+}
