@@ -319,7 +319,10 @@ func TestAForcedPromotionDeclaresWhatTheStandbyLacks(t *testing.T) {
 	tail(kept).fails(5, "promoted by force")
 	tail(kept, "--accept-loss", promoted.Losses[0].ID).succeeds()
 	tail(lost, "--accept-loss", promoted.Losses[0].ID).fails(4, "another history")
-	p.documented("demote --force").succeeds()
+	final := p.documented("demote --force", "--json").succeeds().At
+	if taken := p.documented("backup", "--json").succeeds().TS; taken != final {
+		t.Errorf("the history ends at %s, and its backup is at %s", final, taken)
+	}
 	p.documented("demote --undo").fails(1, "has been promoted")
 	s.begin("kv", "put", "c", "refused").fails(1, "has been demoted")
 }

@@ -98,7 +98,7 @@ func (a *Archive) withoutManifest(ctx context.Context, ts timestamp.TS, missing 
 // Begin starts a backup.
 func (a *Archive) Begin(ctx context.Context, origin *pb.ArchiveOrigin) error {
 	_, err := a.write(ctx, backupDir(timestamp.TS(origin.Ts))+"begun", origin)
-	if errors.Is(err, fs.ErrExist) { // Nobody else has this timestamp.
+	if errors.Is(err, fs.ErrExist) { // Any backup at this timestamp has the same rows.
 		return nil
 	}
 	return err

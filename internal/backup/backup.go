@@ -10,6 +10,8 @@ import (
 	"sort"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/archive"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -133,7 +135,9 @@ func (b *backup) begin(ctx context.Context) error {
 	if b.origin != nil {
 		return nil
 	}
-	b.origin = now.Origin
+	// A demoted cluster's consumers, its log and its standbys all stop at the end of its history, so its backup must too.
+	b.origin = proto.CloneOf(now.Origin)
+	b.origin.Ts = min(b.origin.Ts, uint64(timeline.Lineage{Lineage: now.Lineage}.Final()))
 	if err := b.to.Begin(ctx, b.origin); err != nil {
 		return err
 	}
