@@ -303,7 +303,7 @@ func TestAForcedPromotionDeclaresWhatTheStandbyLacks(t *testing.T) {
 	standby.crashAndRestart()
 	follower = p.documented("standby")
 	standby.awaitStatus("the obstacle", func(status *client.ClusterStatus) bool {
-		return strings.Contains(status.Standby.Obstacle, files[len(files)-1])
+		return status.Standby != nil && strings.Contains(status.Standby.Obstacle, files[len(files)-1])
 	})
 	standby.begin("audit", "--from", "0", "--until", "1").fails(1, "is a standby")
 
