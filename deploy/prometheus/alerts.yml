@@ -82,7 +82,7 @@ groups:
           runbook: docs/runbook.md#rangefeedsinkdeadletters
 
       - alert: RangefeedStandbyBehind
-        expr: min(rangefeed_control_standby_lag_seconds) > 60
+        expr: min(rangefeed_control_standby_lag_seconds > 0) > 60
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -43,7 +43,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		resolved   = describe("resolved_age_seconds", "Age of the resolved timestamp of all ranges, as reported about once a second.")
 		horizon    = describe("horizon_timestamp_seconds", "The garbage-collection horizon, as Unix time.")
 		role       = describe("cluster_role", "1 for the cluster's role: primary, restoring, standby or demoted.", "cluster_role")
-		trails     = describe("standby_lag_seconds", "Age of the timestamp up to which a standby has every change. Other clusters do not have it.")
+		trails     = describe("standby_lag_seconds", "Age of the timestamp up to which a standby has every change. Zero on other clusters.")
 		lag        = describe("consumer_lag_seconds", "Age of a named consumer's acknowledged checkpoint.", "consumer")
 		left       = describe("consumer_hold_left_seconds", "Time until a named consumer's hold lapses.", "consumer")
 		overdue    = describe("consumer_overdue_seconds", "A named consumer's lag beyond the interval at which its sink commits. Zero during a snapshot, and once the sink has finished.", "consumer")
@@ -121,6 +121,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		own := s.describeRole(timestamp.At(now))
 		if gauge(role, 1, own.Role); own.Standby != nil {
 			gauge(trails, own.Standby.LagSeconds)
+		} else {
+			gauge(trails, 0)
 		}
 		reported, consumers := sinks.Describe(s.sinks.Local(), s.policy().List(record, ""), timestamp.At(now))
 		for _, c := range consumers {
