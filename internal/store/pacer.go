@@ -23,20 +23,22 @@ const (
 // fifty, and a loop that never waits makes mostly the first kind. A quiet store
 // stays within its budget, and so never waits.
 type pacer struct {
-	thrift  float64 // A factor.
-	maxRest time.Duration
-	sleep   func(time.Duration)
+	pacing
+	usual pacing // While the store is not thrifty.
 
 	spent  time.Duration // In this turn.
 	paidAt time.Time     // When all that has been spent is paid for.
 }
 
 func newPacer() pacer {
-	if runtime.GOMAXPROCS(0) <= fewCores {
-		// A nap keeps a core from the other goroutines for a while, so here a sync could wait behind it.
-		return pacer{thrift: fewCoresThrift, maxRest: fewCoresMaxRest, sleep: time.Sleep}
+	usual := pacingFor(runtime.GOMAXPROCS(0))
+	return pacer{pacing: usual, usual: usual}
+}
+
+func (p *pacer) setThrifty(thrifty bool) {
+	if p.pacing = p.usual; thrifty {
+		p.pacing = pacingFor(1)
 	}
-	return pacer{thrift: 1, maxRest: maxRest, sleep: nap}
 }
 
 func (p *pacer) spend(cost time.Duration) { p.spent += time.Duration(p.thrift * float64(cost)) }
@@ -49,4 +51,19 @@ func (p *pacer) endTurn(now time.Time) (owed time.Duration, sent bool) {
 	owed = min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, p.maxRest)
 	p.paidAt, p.spent = now.Add(owed), 0
 	return owed, true
+}
+
+// A pacing is the settings of a pacer.
+type pacing struct {
+	thrift  float64 // A factor.
+	maxRest time.Duration
+	sleep   func(time.Duration)
+}
+
+func pacingFor(cores int) pacing {
+	if cores <= fewCores {
+		// A nap keeps a core from the other goroutines for a while, so here a sync could wait behind it.
+		return pacing{thrift: fewCoresThrift, maxRest: fewCoresMaxRest, sleep: time.Sleep}
+	}
+	return pacing{thrift: 1, maxRest: maxRest, sleep: nap}
 }

@@ -21,6 +21,7 @@ const (
 // A loop that is short of time leaves the reading to other cores.
 func (s *store) rest(busy bool) {
 	now := time.Now()
+	s.pacer.setThrifty(s.thrifty.Load())
 	owed, sent := s.pacer.endTurn(now)
 	if owed > 0 {
 		s.restedAt = now

@@ -19,10 +19,16 @@ const (
 // TuneRuntime suits the whole process to running one store in so many bytes of memory, until ctx ends.
 // GOMAXPROCS, GOGC and GOMEMLIMIT in the environment each take precedence.
 func TuneRuntime(ctx context.Context, memory int64) {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxCores {
-		runtime.GOMAXPROCS(maxCores)
+	if runtime.GOMAXPROCS(0) > maxCores {
+		setCores(maxCores)
 	}
 	relaxTimers()
 	adviseHugePages(min(memory/4, maxHugeBytes))
 	node.TuneCollector(ctx, memory-programBytes)
+}
+
+func setCores(cores int) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(cores)
+	}
 }
