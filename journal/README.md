@@ -38,6 +38,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [limiting-to-what-is-carried](limiting-to-what-is-carried.md): why sequenced commits have twice the window, and a limiter that was not kept.
 - [sequenced-at-size](sequenced-at-size.md): 400 and 1,000 stores on separate machines, three bugs that they found, and an overload that is still open.
 - [tracing-the-tail](tracing-the-tail.md): what each checkpoint waited for, a store that capture misses, and what keeps a large cluster busy.
+- [thrifty-stores](thrifty-stores.md): why a calm store of a large cluster runs on one core.
 - [quiet-cluster](quiet-cluster.md): what an idle store did, and why less is safe.
 
 ## Control
@@ -106,6 +107,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 ## Operating
 
+- [standby](standby.md): how a standby follows the log, and why the backup location decides who writes.
 - [recovery](recovery.md): recovering ranges and control from lost quorums, and moving a control node.
 - [restore-by-ingestion](restore-by-ingestion.md): how each replica ingests a backup's files outside Raft.
 - [tls-and-roles](tls-and-roles.md): one port, one table of who may call what, and the cost of TLS.
