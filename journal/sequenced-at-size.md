@@ -93,3 +93,9 @@ Those are at half the load, with 121 ms added for doubt between clocks, and with
 
 The runs took 800 core-hours, where we had meant to spend 250 on each of two sets of machines. The three bugs needed no size, only its ratios: a window of half a second, a slow answer from control, and many parts in doubt at once.
 Each can be had on one machine. The next run should wait until an overload of slow links ends by itself there, and should give the generators twice the hosts.
+
+## Simulated stores
+
+These are single runs on 32 cores, with 1,000 **simulated** stores that were offered 625,000 commits a second.
+In `BenchmarkSequencedCommits` the oracle stamped **only 481,000 a second,** on 7.2 cores, and so fell 3 s behind. We have not profiled that.
+One capture node took in all 1,250,000 changes a second, at a p99 lag of 78 ms.

@@ -47,3 +47,15 @@ The product keeps its slack of 200 µs, for the reason below. That build had onl
 | No message that carries only a mark | On a real network it would add a round among the control nodes to a quiet store's commits |
 | No busy beats among 400 stores | It probably gave most of the step from 441 to 226 ms. But 400 busy stores need those beats, so the rule would have to follow the load. Not built |
 | No huge pages | They are chosen at the start, before a store knows its load, and a busy store gains from them |
+
+## Timed against the code before it
+
+Three alternating pairs on 100 stores, at 8,000 commits a second for 15 s, showed that the landed rule saves CPU and **costs lag** there. Every history was clean.
+
+| | Lag p50 | Lag p99 | Stores' cores | Core-seconds lost to the host |
+|---|---|---|---|---|
+| `f9fa8bcd`, without thrift | 208, 74, 69 | 765, 195, 190 | 22.8, 23.7, 23.9 | 170, 48, 22 |
+| `55fa897f`, with it | 130, 100, 122 | 356, 226, 487 | 21.3, 21.8, 21.1 | 62, 31, 30 |
+
+So thrift now begins at 200 stores. We chose that number only because it lies between the two sizes that we ran.
+With it, one run on 400 stores made its 150,000 ranges in about 250 s. It then carried 2,000 commits a second for the 15 s that were left of our time limit, with a checkpoint that was 317 to 512 ms old in three readings.

@@ -13,7 +13,7 @@ import (
 // milliseconds to a commit, which in a large cluster waits longer for the oracle's batches. See journal/thrifty-stores.md.
 
 const (
-	minThriftyStores = 64
+	minThriftyStores = 200
 	thriftInterval   = 250 * time.Millisecond
 	// A store becomes thrifty once it has used under calmCores for calmTime, and stops as soon as it uses busyCores.
 	calmCores, busyCores = 0.3, 0.4
