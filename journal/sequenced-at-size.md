@@ -72,7 +72,7 @@ Look-ups now drop repeated keys, all stores share one budget of keys, and the he
 Our first guess was the network, and our second the stream's window. On three small VMs, a stream with 2 MiB carried 26 MB/s across 25 to 55 ms, where plain TCP averaged 46. So consumers now have 8 MiB. That was true, and was not the limit.
 
 Goroutine dumps showed feeds waiting for [their lease](bugs/a-capture-node-that-was-cut-off-served-its-log-for-ever.md) in 26 of 28 samples. A feed stopped for an answer from control after each 4 MiB, which took about 200 ms there.
-Questions now overlap the sending, and a slow answer allows more bytes. The rule of time, on which safety rests, is unchanged.
+Questions now overlap the sending, and a feed that outruns the answers [earns more bytes](bugs/one-slow-answer-let-a-stalled-feed-send-on.md). The rule of time, on which safety rests, is unchanged.
 
 One reader then still fell 11 s behind, and we infer that its node kept up and sent too slowly. The Go client now leaves such a node too. That has not run at size.
 

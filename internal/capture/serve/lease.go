@@ -3,7 +3,6 @@ package serve
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
@@ -15,9 +14,8 @@ const (
 	renewAfter = timeline.Lease / 5
 	// maxQuestions may be under way, so that a lease outlasts answers that take most of its time.
 	maxQuestions = 4
-	// A feed needs a new lease after it has sent leaseBytes, about what its socket holds, and what it
-	// could have sent at leaseBytesPerSecond while control gave its last answer. So a slow control does not slow a feed.
-	leaseBytes, leaseBytesPerSecond = 4 << 20, 500 << 20
+	// A feed needs a new lease after two portions, which at first are about what its socket holds.
+	minPortion, maxPortion = 2 << 20, 128 << 20
 )
 
 // A lease is the node's latest word from a quorum of control. The node's view has every timeline that had
@@ -28,7 +26,6 @@ type lease struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
-	took    atomic.Int64 // A time.Duration, of the latest answer.
 
 	mu      sync.Mutex
 	askedAt time.Time
@@ -81,6 +78,13 @@ func (l *lease) await(ctx context.Context, since time.Time) error {
 	}
 }
 
+// answered reports whether control has answered a question that was asked at or after since.
+func (l *lease) answered(since time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.askedAt.Before(since)
+}
+
 func (l *lease) renew() {
 	ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
 	defer cancel()
@@ -93,22 +97,28 @@ func (l *lease) renew() {
 	defer l.mu.Unlock()
 	if err == nil && askedAt.After(l.askedAt) {
 		l.askedAt = askedAt
-		l.took.Store(int64(min(time.Since(askedAt), timeline.Lease)))
 	}
 	close(l.ended)
 	l.questions, l.ended = l.questions-1, make(chan struct{})
 }
 
-// A leaseUse counts what one feed has sent, in halves of what a lease allows. A question that was asked
-// during one half serves for the next, so a feed that keeps up with the checkpoint never waits for an answer.
+// A leaseUse counts what one feed has sent, in portions. A question that was asked during one portion serves for the next.
+// The portion doubles when the feed has sent it before the answer came, so a slow control does not slow a feed for long.
+// Only sending makes it grow, so a feed whose reader has stalled gains nothing from a slow answer.
 type leaseUse struct {
 	lastBegan, began time.Time
-	bytes            int
+	bytes, portion   int
 }
 
 // spend counts bytes that are about to be sent, and returns the time after which their lease must have been asked for.
 func (u *leaseUse) spend(bytes int, l *lease) time.Time {
-	if allowed := leaseBytes + int(leaseBytesPerSecond*time.Duration(l.took.Load()).Seconds()); u.bytes >= allowed/2 {
+	if u.portion = min(max(u.portion, minPortion), maxPortion); u.bytes >= u.portion {
+		switch {
+		case !l.answered(u.began):
+			u.portion *= 2
+		case time.Since(u.began) > 2*timeline.Lease:
+			u.portion /= 2
+		}
 		u.lastBegan, u.began, u.bytes = u.began, time.Now(), 0
 	}
 	u.bytes += bytes

@@ -35,22 +35,39 @@ func withLease(t *testing.T, delay func(question int64) time.Duration, story fun
 
 // sendFor sends a megabyte in each 10 ms, as far as the lease allows. It returns how many, and when it sent the last.
 func sendFor(ctx context.Context, l *lease, d time.Duration) (sent int, last time.Time) {
+	return sendOnFor(ctx, l, new(leaseUse), d)
+}
+
+func sendOnFor(ctx context.Context, l *lease, use *leaseUse, d time.Duration) (sent int, last time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
-	for use := new(leaseUse); ctx.Err() == nil && l.await(ctx, use.spend(1<<20, l)) == nil; time.Sleep(10 * time.Millisecond) {
+	for ; ctx.Err() == nil && l.await(ctx, use.spend(1<<20, l)) == nil; time.Sleep(10 * time.Millisecond) {
 		sent, last = sent+1, time.Now()
 	}
 	return sent, last
 }
 
-func TestAFeedWaitsOnlyForASlowControlsFirstAnswer(t *testing.T) {
+func TestASlowControlSlowsAFeedOnlyAtItsStart(t *testing.T) {
 	for _, took := range []time.Duration{200 * time.Millisecond, 350 * time.Millisecond} {
 		withLease(t, func(int64) time.Duration { return took }, func(t *testing.T, l *lease, control *tardyControl) {
-			if sent, _ := sendFor(t.Context(), l, took+10*time.Second); sent < 950 || control.asked.Load() > 110 {
-				t.Errorf("with answers after %s, the feed sent %d of 1,000 MiB, and asked %d questions", took, sent, control.asked.Load())
+			use := new(leaseUse)
+			sendOnFor(t.Context(), l, use, 8*took)
+			before := control.asked.Load()
+			if sent, _ := sendOnFor(t.Context(), l, use, 10*time.Second); sent < 990 || control.asked.Load()-before > 110 {
+				t.Errorf("with answers after %s, the feed sent %d of 1,000 MiB, and asked %d questions", took, sent, control.asked.Load()-before)
 			}
 		})
 	}
+}
+
+func TestASlowAnswerGivesAFeedThatHasSentLittleNoMoreBytes(t *testing.T) {
+	withLease(t, func(question int64) time.Duration {
+		return time.Duration([]int{100, 30_000}[min(question-1, 1)]) * time.Millisecond
+	}, func(t *testing.T, l *lease, _ *tardyControl) {
+		if sent, _ := sendFor(t.Context(), l, 10*time.Second); sent != 4 {
+			t.Errorf("the feed sent %d MiB on one answer", sent)
+		}
+	})
 }
 
 func TestALeaseRunsFromItsQuestionAndNotFromTheAnswer(t *testing.T) {
