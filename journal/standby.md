@@ -54,6 +54,20 @@ Asking the standby fails when the standby is what has broken, and misses a secon
 The demotion records its location in control, or a second location of the same cluster could allow the undoing while the first allowed the promotion.
 It also leaves a file there before it begins. Otherwise a mount that had gone, and whose directory the log's sink had made again, would look like a location in which nobody was promoted.
 
+**The lack of a record proves nothing,** since `promote --force --offline` writes none. At first `demote --undo` then succeeded, and both clusters committed.
+
+| Option | |
+|---|---|
+| Have the promoted cluster write the record once the location is back | The undoing can come first |
+| Always ask the operator to confirm | A flag that is always needed is given without thought |
+| Call the standby's control | It needs a link between the sites, and the other cluster's certificate |
+| Ask through the location (chosen) | The undoing adds a step. Each standby reads it, shows by a write to its own control that its promotion has not begun, and then puts the step's number in its note |
+
+The question comes before the undoing is recorded, so a refusal leaves the promotion possible. Each run asks again, since a standby may be promoted after a run that was killed.
+The operator answers for a silent standby by its id, so that the others are still asked. `forget-standby` keeps the id, because pruning advises that very command for a standby that was promoted offline.
+A promotion that is forced after the answer is like any other forced promotion: nothing stops the primary.
+`promote` does not ask the other standbys. A dead one would then hold up the switchover while nothing commits.
+
 ## What the first tests found
 
 - **A damaged file took its neighbours with it.** A forced promotion stopped at the start of the stretch, and not at the file. The stretch is now cut just below that file.

@@ -2,10 +2,13 @@ package main
 
 import (
 	"fmt"
+	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/backup"
 )
 
 func init() { register(newDemote) }
@@ -21,8 +24,10 @@ on the standby. If the command is interrupted, run it again.
 A demoted cluster refuses reads and writes, through restarts too. Its feeds deliver
 every commit, and then stand still.
 
-With --undo it commits again. That is refused once a standby has been promoted, and
-afterwards no standby can be promoted without --force. The location decides which came first.`,
+With --undo it commits again, once each standby of the location has answered, through its
+"rangefeed standby", that it has not been promoted. Afterwards none can be without --force.
+If a standby cannot answer, make sure yourself that it takes no writes, and name it
+with --not-promoted. If you are wrong, both clusters commit.`,
 		Example: `  rangefeed demote --to s3://vault/rangefeed
   rangefeed demote --undo`,
 		Args: cobra.NoArgs,
@@ -30,9 +35,13 @@ afterwards no standby can be promoted without --force. The location decides whic
 	flags, open := newAdminFlags(cmd), locationFlags(cmd, "to")
 	force := cmd.Flags().Bool("force", false, "only stop all commits, and wait for neither a standby nor the log")
 	undo := cmd.Flags().Bool("undo", false, "let the cluster commit again, unless a standby has been promoted")
+	wait := cmd.Flags().Duration("wait", 30*time.Second, "with --undo, how long the standbys get to answer")
+	notPromoted := cmd.Flags().StringSlice("not-promoted", nil, "with --undo, the cluster `IDS` of standbys that cannot answer, and that you have made sure take no writes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *undo {
-			return undoDemotion(cmd, flags)
+			return undoDemotion(cmd, flags, *wait, *notPromoted)
+		} else if err := refuseUnused(cmd, "without --undo", "wait", "not-promoted"); err != nil {
+			return err
 		}
 		to, err := open()
 		if err != nil {
@@ -58,16 +67,24 @@ afterwards no standby can be promoted without --force. The location decides whic
 	return cmd
 }
 
-func undoDemotion(cmd *cobra.Command, flags adminFlags) error {
+func undoDemotion(cmd *cobra.Command, flags adminFlags, wait time.Duration, notPromoted []string) error {
 	if err := refuseUnused(cmd, "with --undo, which uses the demotion's own location", "to", "s3-endpoint", "force"); err != nil {
 		return err
+	}
+	o := backup.UndoOptions{Wait: wait}
+	for _, text := range notPromoted {
+		id, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return usageErrorf("--not-promoted takes the cluster ids of standbys, and %q is not one", text)
+		}
+		o.NotPromoted = append(o.NotPromoted, id)
 	}
 	cluster, err := flags.connectForBackups()
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	undone, err := cluster.UndoDemotion(cmd.Context())
+	undone, err := cluster.UndoDemotion(cmd.Context(), o)
 	if err != nil {
 		return unlessInterrupted(cmd, err)
 	}

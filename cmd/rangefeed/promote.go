@@ -31,7 +31,7 @@ original, so see to it that it is down, or demote it as soon as it can be reache
 	flags := newAdminFlags(cmd)
 	var o backup.PromoteOptions
 	cmd.Flags().BoolVar(&o.Force, "force", false, "do without a demotion, and declare that the original's last commits may be lost")
-	cmd.Flags().BoolVar(&o.Offline, "offline", false, "with --force, do without the backup location too, which then cannot keep a demotion from being undone")
+	cmd.Flags().BoolVar(&o.Offline, "offline", false, "with --force, do without the backup location too, which then cannot keep another standby from being promoted")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if o.Offline && !o.Force {
 			return usageErrorf("--offline needs --force")

@@ -10,6 +10,7 @@
 //	log/NAME.PARTITION/GROUP/N      the Nth segment of one partition of a log
 //	log/NAME.PARTITION/GROUP/N-RANDOM   some of that segment's changes
 //	standby/CLUSTER/TS              how far a standby had come at its timestamp TS
+//	standby/CLUSTER/forgotten       what is left of a standby whose notes were removed
 //	handover/N                      the Nth step in passing the right to write to a standby
 //
 // # Invariants

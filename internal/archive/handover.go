@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -24,13 +25,22 @@ type Handover struct {
 
 func handoverPath(step uint64) string { return fmt.Sprint("handover/", step) }
 
-// Handover reads all steps.
-func (a *Archive) Handover(ctx context.Context) (h Handover, _ error) {
+// HandoverSteps returns how many steps there are.
+func (a *Archive) HandoverSteps(ctx context.Context) (uint64, error) {
 	steps, err := a.listNumbers(ctx, "handover")
 	if err != nil || len(steps) == 0 {
+		return 0, err
+	}
+	return steps[len(steps)-1], nil
+}
+
+// Handover reads all steps.
+func (a *Archive) Handover(ctx context.Context) (h Handover, _ error) {
+	steps, err := a.HandoverSteps(ctx)
+	if err != nil {
 		return h, err
 	}
-	for h.Steps < steps[len(steps)-1] {
+	for h.Steps < steps {
 		h.Steps++
 		var s pb.ArchiveHandover
 		if err := a.read(ctx, handoverPath(h.Steps), &s); err != nil {
@@ -92,20 +102,55 @@ func (a *Archive) CompleteDemotion(ctx context.Context, origin *pb.ArchiveOrigin
 	return err
 }
 
-// UndoDemotion fails if a standby has been promoted. Otherwise none can be any longer, except by force.
-func (a *Archive) UndoDemotion(ctx context.Context, d *pb.Demotion) error {
-	_, err := a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
-		switch {
-		case h.Steps < d.Steps:
-			return nil, errors.New("has no record of the demotion, so it cannot show that no standby has been promoted: run this where the location can be reached")
-		case h.Promoted != 0:
-			return nil, fmt.Errorf("records that cluster %d has been promoted, so this one must never commit again. "+
-				"If that one does not serve yet, run `rangefeed promote` on it again", h.Promoted)
-		case h.undone >= d.Final:
-			return nil, nil
+// checkUndo says why the steps themselves forbid the undoing of a demotion.
+func (h Handover) checkUndo(d *pb.Demotion) error {
+	if h.Steps < d.Steps {
+		return errors.New("has no record of the demotion, so it cannot show that no standby has been promoted: run this where the location can be reached")
+	} else if h.Promoted != 0 {
+		return fmt.Errorf("records that cluster %d has been promoted, so this one must never commit again. "+
+			"If that one does not serve yet, run `rangefeed promote` on it again", h.Promoted)
+	}
+	return nil
+}
+
+// BeginUndo adds a step for the standbys to answer in their notes, and returns its number.
+func (a *Archive) BeginUndo(ctx context.Context, d *pb.Demotion) (asked uint64, _ error) {
+	return a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
+		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_BEGUN}, h.checkUndo(d)
+	})
+}
+
+// SilentStandbys are those that have yet to answer BeginUndo.
+type SilentStandbys []uint64
+
+// IDs returns their cluster ids, with commas between them.
+func (s SilentStandbys) IDs() string {
+	ids := make([]string, len(s))
+	for i, id := range s {
+		ids[i] = fmt.Sprint(id)
+	}
+	return strings.Join(ids, ",")
+}
+
+func (s SilentStandbys) Error() string { return "there is no answer from standby " + s.IDs() }
+
+// UndoDemotion fails unless no standby has been promoted. None can then be any longer, except by force.
+// An offline promotion leaves no step. So each standby that has ever followed the location
+// must have answered the step asked, or be among those that the operator says were not promoted.
+func (a *Archive) UndoDemotion(ctx context.Context, d *pb.Demotion, asked uint64, notPromoted []uint64) error {
+	silent, err := a.silentStandbys(ctx, asked, notPromoted)
+	if err != nil {
+		return err
+	}
+	_, err = a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
+		if err := h.checkUndo(d); err != nil || len(silent) > 0 || h.undone >= d.Final {
+			return nil, err
 		}
 		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_UNDONE, Origin: &pb.ArchiveOrigin{Ts: d.Final}}, nil
 	})
+	if err == nil && len(silent) > 0 {
+		return silent
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -109,7 +110,7 @@ func TestOnlyOneClusterGetsToWriteAfterADemotion(t *testing.T) {
 		steps, err := r.BeginDemotion(ctx)
 		must(t, err, r.CompleteDemotion(ctx, demotion))
 		claims := []func() error{
-			func() error { return r.UndoDemotion(ctx, &pb.Demotion{Final: 10, Steps: steps}) },
+			func() error { return r.UndoDemotion(ctx, &pb.Demotion{Final: 10, Steps: steps}, steps, nil) },
 			func() error { return r.Promote(ctx, 8, demotion) },
 			func() error { return r.Promote(ctx, 9, demotion) },
 		}
@@ -133,7 +134,52 @@ func TestOnlyOneClusterGetsToWriteAfterADemotion(t *testing.T) {
 
 func TestAnEmptyDirectoryCannotAllowADemotionToBeUndone(t *testing.T) {
 	t.Parallel()
-	if err := newRig(t, 7).UndoDemotion(t.Context(), &pb.Demotion{Final: 10, Steps: 1}); !IsFinal(err) {
+	if err := newRig(t, 7).UndoDemotion(t.Context(), &pb.Demotion{Final: 10, Steps: 1}, 1, nil); !IsFinal(err) {
 		t.Errorf("got %v", err)
 	}
+	r := newRig(t, 7)
+	for range 2 { // The first attempt must not leave the step that the second looks for.
+		if _, err := r.BeginUndo(t.Context(), &pb.Demotion{Final: 10, Steps: 1}); !IsFinal(err) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestAnUndoingNeedsAFreshAnswerFromEveryStandbyThatEverFollowed(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, 7), t.Context()
+	r.backUp(5)
+	steps, err := r.BeginDemotion(ctx)
+	must(t, err, r.CompleteDemotion(ctx, &pb.ArchiveOrigin{Cluster: 7, Ts: 10}))
+	d := &pb.Demotion{Final: 10, Steps: steps}
+	asked, err := r.BeginUndo(ctx, d)
+	must(t, err)
+	answer := func(standby, step uint64) {
+		must(t, r.NoteStandby(ctx, &pb.ArchiveStandby{Cluster: standby, Answered: step}, timestamp.TS(step)))
+	}
+	wantSilent := func(want string, notPromoted ...uint64) {
+		t.Helper()
+		err := r.UndoDemotion(ctx, d, asked, notPromoted)
+		if silent, _ := errors.AsType[SilentStandbys](err); silent.IDs() != want {
+			t.Fatalf("got %v, want no answer from %s", err, want)
+		}
+	}
+	answer(8, asked-1)
+	answer(9, asked-1)
+	wantSilent("8,9")
+	wantSilent("8", 9)
+	answer(8, asked)
+	must(t, r.ForgetStandby(ctx, 9))
+	p, err := r.PlanPruning(ctx, Retention{Backups: 1, Since: timestamp.Max})
+	must(t, err, r.Prune(ctx, p, noMeter{}))
+	wantSilent("9")
+	if h, err := r.Handover(ctx); err != nil || h.Demotion == nil {
+		t.Fatalf("a refused undoing has left %+v, %v", h, err)
+	}
+	must(t, r.UndoDemotion(ctx, d, asked, []uint64{9}))
+
+	// The command was killed before it opened the cluster, so a standby may have been promoted since.
+	asked, err = r.BeginUndo(ctx, d)
+	must(t, err)
+	wantSilent("8", 9)
 }

@@ -47,13 +47,33 @@ func (a *Archive) removeNotes(ctx context.Context, dir string, keep int) error {
 }
 
 // ForgetStandby removes a standby's note. One that still follows the log writes it again.
+// Its id stays on record, since a cluster that no longer follows may well have been promoted offline.
 func (a *Archive) ForgetStandby(ctx context.Context, cluster uint64) error {
 	if notes, err := a.listNumbers(ctx, standbyDir(cluster)); err != nil {
 		return err
 	} else if len(notes) == 0 {
 		return fmt.Errorf("%s knows of no standby %d: see `rangefeed backup list`", a, cluster)
 	}
+	if _, err := a.write(ctx, standbyDir(cluster)+"forgotten", &pb.ArchiveStandby{Cluster: cluster}); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
 	return a.removeNotes(ctx, standbyDir(cluster), 0)
+}
+
+// silentStandbys returns the standbys, forgotten or not, whose notes do not answer a step of the handover.
+func (a *Archive) silentStandbys(ctx context.Context, step uint64, except []uint64) (silent SilentStandbys, _ error) {
+	clusters, err := a.listNumbers(ctx, "standby")
+	for _, cluster := range clusters {
+		if slices.Contains(except, cluster) {
+			continue
+		}
+		if note, err := a.readNote(ctx, cluster); err != nil {
+			return nil, err
+		} else if note.GetAnswered() < step {
+			silent = append(silent, cluster)
+		}
+	}
+	return silent, err
 }
 
 // Standbys returns the latest note of each standby that has not been promoted.

@@ -32,7 +32,8 @@ var errSealed = errors.New("the standby's promotion has begun")
 
 type standby struct {
 	*restore
-	mu sync.Mutex // Guards record.
+	mu       sync.Mutex // Guards record.
+	answered uint64     // For the note. Only the task that writes notes uses it.
 }
 
 func (c *Cluster) newStandby(from *archive.Archive) *standby {
@@ -60,6 +61,9 @@ func (c *Cluster) Follow(ctx context.Context, from *archive.Archive) error {
 		now, err := c.survey(ctx)
 		if err != nil || now.Restore.GetStandby().GetSealed() {
 			return cmp.Or(err, errSealed)
+		}
+		if err := s.answer(ctx); err != nil {
+			return err
 		}
 		s.warnOf(s.leaveNote(ctx, now))
 		return nil
@@ -181,10 +185,30 @@ func (s *standby) update(ctx context.Context, change func(*pb.RestoreRecord) err
 	return errors.New("another command has promoted the standby, which now serves")
 }
 
+// answer lets the next note say that the standby's promotion had not begun by the handover's latest step.
+func (s *standby) answer(ctx context.Context) error {
+	steps, err := s.from.HandoverSteps(ctx)
+	if s.warnOf(err); steps <= s.answered {
+		return nil
+	}
+	// Only a write proves that the record is the latest.
+	if err := s.update(ctx, func(r *pb.RestoreRecord) error {
+		if r.Standby.Sealed {
+			return errSealed
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	s.answered = steps
+	return nil
+}
+
 func (s *standby) leaveNote(ctx context.Context, now *pb.SurveyResponse) error {
 	r := s.current()
 	return s.from.NoteStandby(ctx, &pb.ArchiveStandby{
 		Cluster: r.Cluster, Backup: r.Parent.Ts, Reached: r.Standby.Reached.GetTs(), Proven: r.Standby.Proven.GetTs(), Horizon: max(now.Horizon, r.Parent.Ts),
+		Answered: s.answered,
 	}, timestamp.TS(now.Origin.Ts))
 }
 

@@ -27,7 +27,7 @@ type ArchiveHandover_Step int32
 
 const (
 	ArchiveHandover_STEP_UNSPECIFIED ArchiveHandover_Step = 0
-	// A demotion is about to begin.
+	// A demotion, or the undoing of one, is about to begin.
 	ArchiveHandover_STEP_BEGUN ArchiveHandover_Step = 1
 	// The cluster commits nothing above origin.ts, and the log has reached that.
 	ArchiveHandover_STEP_DEMOTED ArchiveHandover_Step = 2
@@ -323,7 +323,9 @@ type ArchiveStandby struct {
 	Reached uint64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
 	Proven  uint64 `protobuf:"varint,4,opt,name=proven,proto3" json:"proven,omitempty"`
 	// It has the history from here on.
-	Horizon       uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// It has seen this many steps of the handover, and its promotion had not begun after that.
+	Answered      uint64 `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,13 @@ func (x *ArchiveStandby) GetProven() uint64 {
 func (x *ArchiveStandby) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
+	}
+	return 0
+}
+
+func (x *ArchiveStandby) GetAnswered() uint64 {
+	if x != nil {
+		return x.Answered
 	}
 	return 0
 }
@@ -476,13 +485,14 @@ const file_standby_proto_rawDesc = "" +
 	"\vLogTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x04R\x05until\"\x8e\x01\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\"\xaa\x01\n" +
 	"\x0eArchiveStandby\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x04R\areached\x12\x16\n" +
 	"\x06proven\x18\x04 \x01(\x04R\x06proven\x12\x18\n" +
-	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\"\xfc\x01\n" +
+	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x1a\n" +
+	"\banswered\x18\x06 \x01(\x04R\banswered\"\xfc\x01\n" +
 	"\x0fArchiveHandover\x126\n" +
 	"\x04step\x18\x01 \x01(\x0e2\".rangefeed.v1.ArchiveHandover.StepR\x04step\x123\n" +
 	"\x06origin\x18\x02 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12\x18\n" +
