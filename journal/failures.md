@@ -30,3 +30,37 @@ recovered: it committed 9,600 a second of 20,000 to the end of the run. Stores w
 **Run again after that change** (`7da9030`, once, with nothing else on the machine), the rack's loss had lag under 1 s after 1.4 s, and
 re-replication carried the whole load at a p99 lag of 203 ms. The rack's *return* was the worst part: 673 elections, a lag of up to
 972 ms, commit p99 at 4.8 s, and 17,950 commits a second of 20,000 over its 30 s. [failover](failover.md) has why, and what was changed.
+
+## The plots
+
+`rangefeed bench --plot` drew these at the reference load, on a 32-core machine that had some other work.
+They and the figures beside them are of code from before `3b47792`, unless it says otherwise.
+
+![Lag with a long transaction, orphans and abandoned secondaries](../docs/images/locks.svg)
+
+`rangefeed bench --scenario locks --duration 40s`: p99 lag was 121 ms and the greatest 318, with commit p99 at 44 ms.
+
+![Lag during 5,000 splits a minute](../docs/images/splits.svg)
+
+`rangefeed bench --scenario splits`, one run on 32 cores: p99 lag was 49 ms before the storm and 75 ms in it. With other work on the
+same cores it was 1.1 s.
+
+![Lag when a rack with 3,100 leaders and the oracle goes silent](../docs/images/rack-loss.svg)
+
+`rangefeed bench --scenario rack-loss-oracle`: lag peaked at 744 ms. Its p99 was 126 ms through re-replication, which took 58 s, and
+249 ms after the rack's return. A return can cost far more: in the worst of three runs of `rack-loss`, p99 lag was 1.5 s.
+
+A slow store behind a delay of 300 ms cost 460 to 630 ms of lag on one machine. With one host of four stores in 36 delayed by 2 s, the checkpoint was never more than 711 ms old.
+
+![Lag while one consumer stalls for 500 seconds](../docs/images/stall.svg)
+
+This is `rangefeed bench --scenario stall-small-disk` on a shared 32-core machine, with its data in memory. The consumer
+woke to 149 million changes and read them from the stores at 5.6 times the live rate, with capture at 422 MiB of its 512.
+The hump at 420 s came with a rise in the machine's other load. [stalls](stalls.md) has all figures, and the misses.
+
+At the reference load, a stall of 150 s was made up at 13 times the live rate, and an old gap on four stores of 8 GB was read at 18 times (13 at `e01bc32`), at no cost to the others' lag beyond 7%.
+Eleven readers at once managed 3 times, and more than doubled it. For 400 stores of 225 GB we [estimate](long-replays.md) 6 times from memory, and
+0.7 to 3 times for a gap that has to come from their disks. On 100 stores on separate machines (`100-stores-stall.txt`), a stall of 150 s was made up at 6.7 times the live rate, and the others' lag did not rise. The estimate has not been checked, and nor has `stall-full-stores` been run at its full length.
+
+`stall-ten-minutes` has, once. The consumer woke to 24 million changes and caught up at 10.7 times the live rate. **But the others paid:** their p99 lag rose from 63 to 206 ms and commit p99 from 49 to 139, where we aim
+for 25% at most. The stores took five more cores, and the largest went from 341 to 552 MiB.

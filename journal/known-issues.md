@@ -37,3 +37,12 @@ Each later one has its figures in its own file in [bugs/](bugs).
 **Tests that need their cores.** The row "our own client recovers" in [`internal/lab/surge`](../internal/lab/surge/surge_test.go) has no mark, and [measures its cores first](bugs/a-test-of-recovery-offered-more-than-the-stores-carried.md). It can fail if other work then takes most of the seven. Its ordinary load is then [an overload that never ends](bugs/an-overload-outlasted-its-cause-in-the-client.md), in which nothing may commit. `make test-integration` runs it alone. `TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon` has none either, and judges real time too. With three busy processes on each core it has [reached 1.5 s](bugs/a-new-leaders-pushes-waited-for-ticks.md) of the 2 that are allowed.
 
 **Not measured.** A replay of a gap that lies hours back has not been measured at Harborline's size. On four stores of 8 GB, [one run](../docs/performance.md#an-old-gap) read it at 13 times the live rate.
+
+## More on promise 12's time
+
+The guarantees used to give these too.
+
+- Before stores bounded their open transactions, lag reached 25 s on twelve small VMs under a surge from TiKV's Go client. That run has not been repeated.
+- With the oracle paused every 10 s during an overload, and three or four stores on one core, the checkpoint was 2.0 to 3.4 s old.
+- With sixteen nodes on four to eight cores, and before the last fixes, the largest transactions kept readers of whole feeds waiting for up to 37 s.
+- At `70204f1`, on six busy cores and beside 1,000 commits a second, eight transactions of 10 MB held the checkpoint for 1.3 and 2.1 s through a move.

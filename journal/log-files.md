@@ -75,7 +75,7 @@ left large folios in the reused files. The store now counts its own writes, with
 ## Tests
 
 The power is cut at every call that writes, keeping none, half or all of the unsynced blocks. Each result must be a prefix of what the twin in memory has, and stay the same through
-a second cut. Other tests fail each call in turn, change bytes in each file, and hang the disk under a writer. Nineteen [planted bugs](../docs/planted-bugs.md)
+a second cut. Other tests fail each call in turn, change bytes in each file, and hang the disk under a writer. Nineteen [planted bugs](planted-bugs.md)
 undo the rules above. Two survived at first, both about ingestion: no test had ingested with an empty memtable, and Pebble's file system in memory never makes a removal durable by itself.
 
 Two sequences of faults need a word. A process may be killed before Pebble has synced its manifest, and the next start drops files of the log on that manifest's word.

@@ -26,14 +26,14 @@ The sinks were not run against their outside systems with the detector.
 
 ## Planted bugs
 
-`make mutants` would have taken hours. So each of [the 171](../docs/planted-bugs.md) was planted, and met only the test that its row named, or the simulation
+`make mutants` would have taken hours. So each of [the 171](planted-bugs.md) was planted, and met only the test that its row named, or the simulation
 if there was none. That caught 162. Of the rest:
 
 - Four are caught by the named test only in some runs, or by a neighbour of it, and by the simulation within 16 seeds.
 - Four are now caught by another test than the one that was named. Their rows are corrected.
 - `oracle-keeps-lead` survived in seven runs of nine, because etcd's lead moved by itself. It now has a test of its own, which caught it in six runs of six.
 
-All were planted again at `9b31a07`, with 100 seeds, and [each was caught](../docs/planted-bugs.md#the-last-run).
+All were planted again at `9b31a07`, with 100 seeds, and [each was caught](planted-bugs.md#the-last-run).
 
 ## Fuzzing
 

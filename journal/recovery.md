@@ -36,3 +36,8 @@ To replace a control node, we considered restarting the other two with a new `--
 - The billing sink would have stopped for good at the period of the loss, since it can have more changes than the stores' audit. It now closes a period that is marked with such a loss on its own count.
 - A store first took all of its orders in one call, and one in each turn of its loop. With 4,000 ranges that call timed out, since the first ranges' snapshots made the turns slow. Orders now go in calls of 256.
 - A store checked only the epoch of a replica that it was told to replace. But a range of an interrupted recovery looks lost until its other voters have heard of it. If it came to life between the last survey and the order, its commits after the declared loss could vanish, and its other voters kept a quorum. We found that by reading, and `TestARangeThatHasComeToLifeSinceItWasListedIsNotReplaced` holds the fix.
+
+## Measured
+
+In five recoveries of 9 to 28 small ranges, under 100 commits a second, the next checkpoint came 5.2 to 5.7 s after the confirmation. In two of about 2,100 small ranges, under 500 commits a second, it came after 7.9 and 8.5 s, and all took writes after 21 and 16 s.
+All nodes shared three cores with other work. We have not measured it under the reference load.

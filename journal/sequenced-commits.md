@@ -47,7 +47,7 @@ after the send. A client that loses its answer resends the part, or sends a canc
 
 Each is a `Rule` in the model, with a test that the search finds a broken promise without it.
 `go test ./internal/lab/commitmodel -v -run Needed/QuestionSeals` prints the steps for one. They are not the shortest.
-All but two are also [planted as bugs](../docs/planted-bugs.md) in the product.
+All but two are also [planted as bugs](planted-bugs.md) in the product.
 
 | Rule | What the product must do | Without it |
 |---|---|---|

@@ -157,7 +157,7 @@ something within 50,000 seeds, so the next bug more likely hides behind what is 
 
 ## Planted bugs
 
-[All are caught](../docs/planted-bugs.md). On the first try one survived: an oracle that answers without
+[All are caught](planted-bugs.md). On the first try one survived: an oracle that answers without
 confirming its epoch. The test that pauses an oracle and wakes it passed all the same, probably because the woken
 process hears of its successor before it reads the request. A new test kills both peers and demands silence.
 

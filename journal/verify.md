@@ -367,3 +367,15 @@ After snapshots began to keep their locks' values, seeds 8001 and 8002 passed ev
 An independent check at `a10ee41` ran eight fresh seeds of `verify` (171,000 commits), three of them with racks lost amid moves and merges, and 3,000 fresh seeds of the simulation.
 No answer was wrong, and the checkpoint went on within 1.6 s of each of seven lost racks. One seed broke promise 12's time: 96 MB of locks held the checkpoint
 for 5.6 s where 3 are allowed, on a machine with two to seven times more work than cores. The promise's allowance is in seconds, and a starved store cannot keep it.
+
+## The totals of the runs
+
+The manual used to give these.
+
+One run of `verify record`, of 150 s on 16 VMs with nine stores, passed every check over 1.32 million commits, or 8,800 a second, at `75fa390`.
+It had power cuts that dropped unsynced writes (a store, each rack, and twice every node at once), partitions both ways and one way,
+and clocks set three hours ahead and five behind. So did the same run at `b99def7`, and one of 677,155 commits on four VMs at `09546ec`, with such faults
+and forced collections. An earlier one at `83d8acd`, of 76,378 commits on five machines, also had a
+lossy link and a power cut of control alone. A shorter one on 16 stores passed at `3b946b3`. All of those are older code, and no run on separate machines has been repeated since.
+
+[Thirty runs of older code](verify.md#the-last-check), at `75fa390` and `3b946b3`, passed every check over 5.3 million commits and 1,991 faults. Later code was [checked from outside](checking-the-promises.md).

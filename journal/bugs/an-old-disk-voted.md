@@ -38,7 +38,7 @@ of `TestOrdinaryRestartsWaitForNobodyWhoIsAway` on a quiet machine of 32 cores, 
 Calm lag did not change. At the reference load on such a machine, its p99 was 81 ms before and 74 ms after.
 
 **Tests.** `old_disk_test.go` in `store` and in `store/replica`, `replica/proof_test.go`, `conformance/one_old_disk_test.go` and `conformance/witnesses_test.go`. The simulation sets disks back by any
-amount with every witness away, and five bugs are [planted](../../docs/planted-bugs.md) in the rule.
+amount with every witness away, and five bugs are [planted](../planted-bugs.md) in the rule.
 
 Four tests restarted a store while another was away for good, and now tell the stores that it is lost. `TestARecoveryPeerThatIsLostIsNotWaitedFor` replaces the test of the lapse, which expected the unsafe behaviour.
 

@@ -14,7 +14,7 @@ func TestEveryBugAppliesAndIsInTheDocumentsTable(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
-	doc, err := os.ReadFile("docs/planted-bugs.md")
+	doc, err := os.ReadFile("journal/planted-bugs.md")
 	if err != nil {
 		t.Fatal(err)
 	}

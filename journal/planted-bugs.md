@@ -1,23 +1,13 @@
 # Planted bugs
 
-A test that cannot fail proves nothing. `make mutants` plants each bug of
-[`bugs.txt`](../internal/lab/mutants/bugs.txt) in the real code, one at a time and through the go command's
-overlay, so no source file changes. It runs the first 2,000 seeds of [the simulation](../journal/simulation.md)
-and the tests of the packages concerned. It fails if a bug survives both, if a bug no longer applies to the code,
-or if those tests fail with no bug planted.
-
-```
-make mutants                                       # all, which takes a long while
-go run ./internal/lab/mutants no-withdrawal        # one
-```
-
-Run only one at a time in a checkout, since the tests that start nodes share one binary there. `make test` checks only that each bug still applies.
+This entry records which test caught each bug of [`bugs.txt`](../internal/lab/mutants/bugs.txt). [The manual](../docs/testing.md#planted-bugs) says how to plant them.
+A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 230 was caught:** `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](../journal/quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 230 was caught:** `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
-- The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](../journal/bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
+- The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
 - The tests of `store/replica` take minutes. So 73 of the 75 bugs that are to meet all of them met only the test that had caught them before, which did so again.
 - The simulation runs the code of 145 bugs. It caught 66, half of them within 4 seeds. Any change to the store shifts those numbers.
@@ -31,22 +21,22 @@ No other bug of that run was planted after `9b31a07`.
 
 The last column of the table of bugs is from older code. The simulation then caught 60 by itself, half of them within 5 seeds.
 When the simulated oracle began to shed, each of those was planted again, and was still caught within 333 seeds.
-All 171 were also [planted at `d541555`](../journal/races-and-planted-bugs.md), mostly against only one test each.
+All 171 were also [planted at `d541555`](races-and-planted-bugs.md), mostly against only one test each.
 
 | Bugs, in the order of the table below | When the older count was made | Seeds |
 |---|---|---|
 | The 38 down to `collects-too-far`, and the 24 from `in-flight-ignored` on: the store's path for requests and watermarks | After that path was rebuilt, at commits `5a051de` to `a05ab75` | 100 |
-| `pebble-hears-failure`, and the 19 from `commit-overtakes-sync` on: [the engine on disk](../journal/log-files.md), which the simulation replaces with its twin | With the commit that added `read-holds-backlog` | 20 |
-| The 18 from `scan-ignores-horizon` on, and the five from `panic-waits` on, which concern [nodes that are half alive](../journal/stuck-nodes.md) | At `31ec42d`, before the request path and the engine were rebuilt | 2,000 |
+| `pebble-hears-failure`, and the 19 from `commit-overtakes-sync` on: [the engine on disk](log-files.md), which the simulation replaces with its twin | With the commit that added `read-holds-backlog` | 20 |
+| The 18 from `scan-ignores-horizon` on, and the five from `panic-waits` on, which concern [nodes that are half alive](stuck-nodes.md) | At `31ec42d`, before the request path and the engine were rebuilt | 2,000 |
 | The two from `starts-without-timestamp` on, and the four from `seal-overtakes-reader` on | For `72565e9`, also before | 2,000 |
 | The eight from `evidence-unchecked` on: promise 13, which the usual seeds do not exercise | For `4f02b8a`, also before | None |
 | The four from `mark-unchecked` on: promise 13 too | With the commit that added them | None |
-| The 15 from `short-catch-ups-first` on: [catching up](../journal/recent-changes.md) | For `2435216`, also before | 400 |
+| The 15 from `short-catch-ups-first` on: [catching up](recent-changes.md) | For `2435216`, also before | 400 |
 | The four from `batches-run-ahead` on | For `0c8c459`, also before | None |
 | The eight from `laggard-unannounced` on, and `live-too-far`, `live-without-progress`, `laggards-ignored` and `in-flight-unwatched` | With the commit that added the eight | 100 |
-| `old-disk-admitted`, and five of those from `tails-ignored` on: [old disks](../journal/bugs/an-old-disk-voted.md) | With the commit that added `absent-witness-excused` | 150 |
+| `old-disk-admitted`, and five of those from `tails-ignored` on: [old disks](bugs/an-old-disk-voted.md) | With the commit that added `absent-witness-excused` | 150 |
 | The three from `prewrite-answered-early` on | With the commit that added them | 100 |
-| The eleven from `oracle-never-sheds` on: [shedding](../journal/shedding.md) | With the commit that added them | 20, for one |
+| The eleven from `oracle-never-sheds` on: [shedding](shedding.md) | With the commit that added them | 20, for one |
 
 Some survived at first, and now have tests written for them: among those are `secondary-against-fate`, `commit-in-flight-ignored`,
 `starts-without-timestamp` and `oracle-forgets-epoch`. The simulation's own restores catch `evidence-unchecked`.
@@ -55,7 +45,7 @@ So may those named for `scan-drops-live`, `slice-unresolved` and `follows-before
 
 ## The bugs
 
-In brackets is what gave way: a checker of [the guarantees](guarantees.md), the simulation's audit of watermarks, answers and terms,
+In brackets is what gave way: a checker of [the guarantees](../docs/guarantees.md), the simulation's audit of watermarks, answers and terms,
 or an assertion in the product or in a simulated client.
 
 | Bug | The rule that it undoes | Seeds until the simulation caught it, at `9b31a07` | A test that caught it | Older count of seeds |
@@ -268,7 +258,7 @@ These were planted when they were added, against 200 seeds of `TestWithPartings`
 
 ## Sequenced commits
 
-These undo [the protocol's rules](../journal/sequenced-commits.md#the-rules), and were planted when they were added, against 300 seeds.
+These undo [the protocol's rules](sequenced-commits.md#the-rules), and were planted when they were added, against 300 seeds.
 The simulation caught 22 of the 32. Each of the others has a test that stages it.
 `StampsAscend` and `QuestionSealsWaitingStamp` have no planted bug.
 
