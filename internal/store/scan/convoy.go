@@ -209,7 +209,11 @@ func (l *Leg) Read(view engine.Reader, sp span.Span, horizon, resolved timestamp
 		read.End, err = readRows(view, sp, own)
 		rows, l.want = own[0].rows, own[0].Want
 	}
-	return rows, span.Span{Start: read.End, End: sp.End}, bytes.Equal(read.End, sp.End), err
+	// A shared read can stop with allowance left. The caller goes on from there, so it would get later spans' rows twice.
+	if done = bytes.Equal(read.End, sp.End); !done {
+		l.want.Allowance = 0
+	}
+	return rows, span.Span{Start: read.End, End: sp.End}, done, err
 }
 
 func (l *Leg) readForAll(view engine.Reader, sp span.Span, horizon, resolved timestamp.TS) (_ change.Block, end []byte, err error) {

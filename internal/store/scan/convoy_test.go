@@ -2,6 +2,7 @@ package scan
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,54 @@ func TestRowsThatAStalledPartitionDoesNotFetchAreBoundedAndThenForgotten(t *test
 		}
 		if time.Sleep(2 * forgetAfter); kept() > 0 {
 			t.Error("they are kept for ever")
+		}
+	})
+}
+
+// After a split, one call covers several ranges. Its caller goes on from the first key that was left unread.
+func TestEachRowComesOnceAndInOrderWhenCallsCoverSeveralRanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const rows, rangeRows, partitions = 400, 50, 3
+		key := func(row int) []byte { return fmt.Appendf(nil, "%05d", row) }
+		e, c := engine.NewMemory(), &Convoys{}
+		var want, got [partitions][]string
+		for row := range rows {
+			new(mvcc.Writer).Write(e, mvcc.Version{Key: key(row), TS: 1, Kind: mvcc.Put, Value: make([]byte, 100)})
+			index := change.PartitionOf(key(row), partitions)
+			want[index] = append(want[index], string(key(row)))
+		}
+		e.Commit()
+		call := func(index uint32, start []byte) (next []byte) {
+			leg := c.Join(t.Context(), Want{change.Partition{Index: index, Of: partitions}, mvcc.AsOf{TS: 1, WrittenBy: 1}, 1000}, start)
+			defer leg.End()
+			var unread [][]byte
+			for row := 0; row < rows; row += rangeRows {
+				sp := span.Span{Start: key(row), End: key(row + rangeRows)}.Intersect(span.Span{Start: start})
+				if sp.Empty() {
+					continue
+				}
+				block, rest, done, err := leg.Read(e, sp, 0, 1)
+				if err != nil {
+					t.Fatal(err)
+				}
+				for r := range block.Records() {
+					got[index] = append(got[index], string(r.Key()))
+				}
+				if !done {
+					unread = append(unread, rest.Start)
+				}
+			}
+			return append(unread, key(rows))[0]
+		}
+		starts := [partitions][]byte{key(0), key(0), key(0)}
+		for turn := range uint32(rows) {
+			starts[turn%partitions] = call(turn%partitions, starts[turn%partitions])
+		}
+		for index := range partitions {
+			if !slices.Equal(got[index], want[index]) {
+				t.Errorf("partition %d got %v, want %v", index, got[index], want[index])
+			}
 		}
 	})
 }
