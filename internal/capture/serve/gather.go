@@ -21,16 +21,27 @@ const (
 // A gatherer joins the batches that a cursor has ready, for a feed that asks the
 // stores for previous values. If each batch had its own round trip, the feed would
 // fall behind for good as soon as batches were sealed faster than the stores answer.
+//
+// A joined batch has only its last checkpoint, and a reader that waits seconds for one may hang up. So a wide
+// batch is no larger than all those before it together, and such a reader still gains ground with each connection.
 type gatherer struct {
 	cursor.Cursor
 	feed *feed
 	held *cursor.Batch // Read, but left for the next call.
 	wide bool
+	// given is the bytes of the batches so far.
+	given int
 	// release ends the charge for held.
 	release func()
 }
 
 func (g *gatherer) Next(ctx context.Context) (cursor.Batch, error) {
+	joined, err := g.join(ctx)
+	g.given += len(joined.Changes)
+	return joined, err
+}
+
+func (g *gatherer) join(ctx context.Context) (cursor.Batch, error) {
 	g.narrow()
 	joined, err := g.first(ctx)
 	if err != nil || len(joined.Changes) == 0 || !g.feed.askedStores {
@@ -69,7 +80,7 @@ func (g *gatherer) hasRoom(size int) bool {
 	if size >= gatherBytes && !g.wide {
 		g.wide = g.feed.wideGathers.TryAcquire(1)
 	}
-	return size < gatherBytes || g.wide && size < wideGatherBytes
+	return size < gatherBytes || g.wide && size < min(g.given, wideGatherBytes)
 }
 
 func (g *gatherer) narrow() {

@@ -57,3 +57,26 @@ func testGather(t *testing.T) {
 		t.Fatalf("the end was reported as %v", err)
 	}
 }
+
+// A reader may hang up when a batch takes seconds. It gains only what the checkpoints before that batch have covered.
+func TestBatchesGrowOnlyAsFarAsEarlierCheckpointsHaveCovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backlog := &readyCursor{}
+		for ts := timestamp.TS(1); ts <= 2000; ts++ {
+			backlog.batches = append(backlog.batches, cursor.Batch{Checkpoint: ts, Changes: change.Block{}.Append(change.Change{TS: ts, Value: make([]byte, 1000)})})
+		}
+		f := &feed{Server: &Server{wideGathers: semaphore.NewWeighted(1)}, askedStores: true}
+		g := &gatherer{feed: f, Cursor: backlog}
+		one, covered, largest := len(backlog.batches[0].Changes), 0, 0
+		for len(backlog.batches) > 0 {
+			b, err := g.Next(t.Context())
+			if err != nil || len(b.Changes) > max(gatherBytes, covered)+one {
+				t.Fatalf("after %d bytes came a batch of %d, and %v", covered, len(b.Changes), err)
+			}
+			covered, largest = covered+len(b.Changes), max(largest, len(b.Changes))
+		}
+		if largest < wideGatherBytes {
+			t.Errorf("batches grew only to %d bytes", largest)
+		}
+	})
+}
