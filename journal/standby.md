@@ -40,7 +40,7 @@ The final timestamp must lie above every commit, and above every checkpoint that
 The demotion begins a timeline, and the final timestamp is the old timeline's ceiling, two seconds above the oracle's mark. No capture node goes beyond that in the old timeline.
 The oracle cannot pass its mark without reading the record that has the demotion. Above the final timestamp it gives clients no timestamps, and stamps no sequenced commit.
 So no honest commit lies above it, whatever the stores have heard. The stores treat every transaction as one of an earlier timeline, which was already a rule: it cannot lock a key, or commit its primary.
-What remains is a client that makes up its timestamps, on a leader that gets fences for two seconds without hearing of the timeline.
+A client may also make up its timestamp, so a store, like a capture node, [commits nothing above the ceiling that it knows](bugs/an-invented-timestamp-passed-a-demotion.md).
 
 **Feeds stand still at the final timestamp.** If they went on, a ledger that was left on the old cluster would close the next hour as empty, and its audit would agree.
 We could have declared a loss from there on, but `--accept-loss` would pass that, and it would refuse the feeds that have yet to reach the end, among them the log's.

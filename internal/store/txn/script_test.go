@@ -97,7 +97,7 @@ func (l *leader) collect(horizon timestamp.TS) {
 // is written in milliseconds, and "20+1" is the one after 20. A reply that a
 // deposed leader could also give is marked "certain".
 func TestScripts(t *testing.T) {
-	for _, name := range []string{"commit", "contention", "late", "liars", "push", "read", "timeline"} {
+	for _, name := range []string{"ceiling", "commit", "contention", "late", "liars", "push", "read", "timeline"} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader(t)
 			datadriven.RunTest(t, "testdata/"+name+".txt", func(_ *testing.T, d *datadriven.TestData) string { return l.line(args{d}) })
@@ -181,6 +181,12 @@ func (l *leader) line(a args) string {
 		l.restart()
 		l.Table.Inherit(l.Fence)
 		return ""
+	case "ceiling":
+		l.Ceiling = timestamp.TS(a.ts("at"))
+		return ""
+	case "demote":
+		l.First = Never
+		return ""
 	case "timeline":
 		l.First = timestamp.TS(a.ts("first"))
 		return ""
@@ -220,7 +226,9 @@ func (l *leader) line(a args) string {
 		w.Push.Learn(l.push(Push{ID: w.Push.ID}))
 		out, changes = l.run(c)
 	}
-	if w := out.Wait; w != nil {
+	if w := out.Wait; w != nil && w.Fence {
+		return "waits for a fence"
+	} else if w != nil {
 		return fmt.Sprintf("waits up to %s for %s on %s", w.AtMost, show(w.Owner), w.Key)
 	}
 	if out.Err != nil {
