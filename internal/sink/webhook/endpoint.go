@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -37,10 +38,10 @@ type endpoint struct {
 	url    *url.URL
 	signer *webhooks.Webhook
 	client http.Client
-	// hasTaken says that it has answered this process with a success, so its address and the secret are right.
-	hasTaken atomic.Bool
-	// limit is the size of the batches that are staged from now on.
-	limit atomic.Int64
+	// taken is the last event that it has taken from this process. If there is one, its address and the secret are right.
+	taken atomic.Pointer[mark]
+	// tooLarge is the size of the smallest body that it has refused.
+	tooLarge atomic.Int64
 }
 
 func newEndpoint(address string) (*endpoint, error) {
@@ -51,7 +52,7 @@ func newEndpoint(address string) (*endpoint, error) {
 	e := &endpoint{url: to, client: http.Client{Timeout: requestTimeout}}
 	// After most redirects a client sends GET with no body, and the success of that would lose the batch.
 	e.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	e.limit.Store(maxBatchBytes)
+	e.tooLarge.Store(math.MaxInt64)
 	return e, nil
 }
 
@@ -64,15 +65,31 @@ func (e *endpoint) setSecret(secret string) error {
 	return err
 }
 
-func (e *endpoint) batchBytes() int { return int(e.limit.Load()) }
+// batchBytes is the size of the batches that are staged from now on.
+func (e *endpoint) batchBytes() int { return int(min(maxBatchBytes, e.tooLarge.Load()/2)) }
+
+func (e *endpoint) has(m mark) bool {
+	taken := e.taken.Load()
+	return taken != nil && taken.stream == m.stream && taken.event >= m.event
+}
 
 // send posts a batch. One that is too large is halved, which gives the same requests each time.
+// It leaves out the requests whose answers it knows, or a retry could spend all of a rate limit on those.
 func (e *endpoint) send(ctx context.Context, first mark, events [][]byte) error {
 	last := first.event + uint64(len(events)) - 1
+	if e.has(mark{first.stream, last}) {
+		return nil
+	}
 	body := ndjson.AppendField([]byte("{"), "stream", []byte(first.stream))
 	body = fmt.Appendf(body, `,"first":%d,"last":%d,"events":[%s]}`, first.event, last, bytes.Join(events, []byte(",")))
-	// A signature joins the id to the rest with a dot, so the id must have none.
-	err := e.post(ctx, fmt.Sprintf("%s-%d-%d", strings.ReplaceAll(first.stream, ".", "-"), first.event, last), body)
+	err := errTooLarge
+	if len(events) == 1 || int64(len(body)) < e.tooLarge.Load() {
+		// A signature joins the id to the rest with a dot, so the id must have none.
+		err = e.post(ctx, fmt.Sprintf("%s-%d-%d", strings.ReplaceAll(first.stream, ".", "-"), first.event, last), body)
+	}
+	if err == nil {
+		e.taken.Store(&mark{first.stream, last})
+	}
 	if !errors.Is(err, errTooLarge) {
 		return err
 	}
@@ -82,7 +99,7 @@ func (e *endpoint) send(ctx context.Context, first mark, events [][]byte) error 
 		return sink.Fatal(fmt.Errorf("%s refuses a request of %d bytes with the one event %.300s: raise its limit on the size of a body, or its proxy's, and start the sink again",
 			e.url.Host, len(body), heading))
 	}
-	e.limit.Store(min(e.limit.Load(), int64(len(body)/2)))
+	e.tooLarge.Store(min(e.tooLarge.Load(), int64(len(body))))
 	half := len(events) / 2
 	if err := e.send(ctx, first, events[:half]); err != nil {
 		return err
@@ -113,11 +130,10 @@ func (e *endpoint) post(ctx context.Context, id string, body []byte) error {
 	err = fmt.Errorf("%s answers %s: %.200q", e.url.Host, resp.Status, bytes.TrimSpace(answer))
 	switch code := resp.StatusCode; {
 	case code/100 == 2:
-		e.hasTaken.Store(true)
 		return nil
 	case code == http.StatusRequestEntityTooLarge:
 		return errTooLarge
-	case code == http.StatusGone, !e.hasTaken.Load() && code < 500 && code != http.StatusRequestTimeout && code != http.StatusTooManyRequests:
+	case code == http.StatusGone, e.taken.Load() == nil && code < 500 && code != http.StatusRequestTimeout && code != http.StatusTooManyRequests:
 		return sink.Fatal(fmt.Errorf("%w; check --to, which must not redirect, and that the endpoint has the same secret", err))
 	}
 	select {

@@ -20,7 +20,6 @@ import (
 	"io/fs"
 	"os"
 	"strings"
-	"sync/atomic"
 
 	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -44,8 +43,6 @@ type Destination struct {
 	endpoint *endpoint
 	objects  objects.Store
 	place    string
-	// taken is the last event that the endpoint has taken from this process, so that a new connection repeats little.
-	taken atomic.Pointer[mark]
 }
 
 // A mark names one event.

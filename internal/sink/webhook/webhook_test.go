@@ -155,3 +155,22 @@ func TestOnlyASuccessCountsAsTaken(t *testing.T) {
 		})
 	}
 }
+
+func TestAHalvedBatchGetsThroughALimitOnTheRate(t *testing.T) {
+	r, w := newReceiver(t)
+	requests := 0
+	r.answer = func(w http.ResponseWriter, body string) {
+		if requests++; requests%3 == 0 {
+			w.WriteHeader(http.StatusTooManyRequests)
+		} else if len(body) > 100_000 {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		}
+	}
+	err, same := r.commit(w, 2, 1500, 1000), w.(*writer)
+	for err != nil && requests < 100 {
+		_, _, err = same.Open(t.Context(), same.session)
+	}
+	if got := strings.Count(strings.Join(r.taken, "\n"), `"op":"put"`); err != nil || got != 1500 {
+		t.Errorf("%d changes arrived in %d requests, and the last gave %v", got, requests, err)
+	}
+}

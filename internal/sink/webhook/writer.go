@@ -122,8 +122,12 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 
 // deliver posts the last commit's batches, one after another.
 func (w *writer) deliver(ctx context.Context) error {
-	for _, b := range w.last.Batches {
-		if taken := w.taken.Load(); taken != nil && taken.stream == w.last.Stream && taken.event >= b.First {
+	for i, b := range w.last.Batches {
+		last := mark{w.last.Stream, w.last.Events}
+		if i+1 < len(w.last.Batches) {
+			last.event = w.last.Batches[i+1].First - 1
+		}
+		if w.endpoint.has(last) {
 			continue
 		}
 		lines, err := w.outbox.read(ctx, b)
@@ -134,7 +138,6 @@ func (w *writer) deliver(ctx context.Context) error {
 		if err := w.endpoint.send(ctx, mark{w.last.Stream, b.First}, events); err != nil {
 			return err
 		}
-		w.taken.Store(&mark{w.last.Stream, b.First + uint64(len(events)) - 1})
 	}
 	return nil
 }
