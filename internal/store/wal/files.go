@@ -141,6 +141,9 @@ func (l *Log) Shrink(from uint64) error {
 	return nil
 }
 
+// maxGrowth is how many times Config.FileBytes a file may take and still be reused.
+const maxGrowth = 3
+
 func (l *Log) tidy(from uint64, spareFiles int) error {
 	l.mu.Lock()
 	full, ready := slices.Clone(l.full), l.next != nil
@@ -155,7 +158,8 @@ func (l *Log) tidy(from uint64, spareFiles int) error {
 			l.spares = append(l.spares, f)
 		}
 	}
-	for ; len(l.spares) > spareFiles; l.spares = l.spares[1:] {
+	// The first is the next to be reused. One that a burst has made very large would keep its size, even through Shrink.
+	for ; len(l.spares) > spareFiles || len(l.spares) > 0 && l.spares[0].size > maxGrowth*l.cfg.FileBytes; l.spares = l.spares[1:] {
 		if err := l.cfg.FS.Remove(l.path(l.spares[0])); err != nil {
 			return err
 		}

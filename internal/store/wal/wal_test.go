@@ -220,6 +220,17 @@ func TestFilesAreReusedAndTheirSpaceIsGivenBackOnRequest(t *testing.T) {
 	}
 }
 
+func TestAFileThatABurstHasMadeVeryLargeIsNotReused(t *testing.T) {
+	l := open(t, vfs.NewMem(), 1)
+	check(t, l.Sync(l.Append(make([]byte, 20*fileBytes))))
+	for range 100 {
+		check(t, errors.Join(appendAndSync(l), l.Tidy(l.Last())))
+	}
+	if l.Bytes() > 8*fileBytes {
+		t.Errorf("%d bytes are kept", l.Bytes())
+	}
+}
+
 func FuzzRecords(f *testing.F) {
 	const salt = 7
 	frame := append(make([]byte, headerBytes), 1, 'a', 0, 2, 'b', 'c')
