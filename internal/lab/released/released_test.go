@@ -58,7 +58,13 @@ func unpack(t *testing.T, archive string) string {
 type site struct {
 	*testing.T
 	*cluster.Cluster
-	ctx context.Context
+}
+
+// step bounds one wait. A test runs hundreds of commands, so a bound on them all would judge the machine's speed.
+func (s site) step() context.Context {
+	ctx, cancel := context.WithTimeout(s.Context(), 90*time.Second)
+	s.Cleanup(cancel)
+	return ctx
 }
 
 // saved returns something that the release answered.
@@ -69,7 +75,7 @@ func (s site) saved(name string) string {
 }
 
 func (s site) command(args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(s.ctx, clustertest.Binary(s.T), args...)
+	cmd := exec.CommandContext(s.step(), clustertest.Binary(s.T), args...)
 	cmd.Env = append(os.Environ(), "RANGEFEED_CONTROL="+s.ControlAddrs()[0], "RANGEFEED_CAPTURE="+s.CaptureAddrs()[0])
 	return cmd
 }
@@ -159,18 +165,14 @@ func (s site) warehouse() (changes []string) {
 func layOut(t *testing.T, archive string) site {
 	c, err := cluster.New(cluster.Config{Binary: clustertest.Binary(t), Dir: unpack(t, archive), Captures: 1})
 	check(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(func() {
-		cancel()
-		check(t, errors.Join(c.Crashed(), c.Close()))
-	})
-	return site{t, c, ctx}
+	t.Cleanup(func() { check(t, errors.Join(c.Crashed(), c.Close())) })
+	return site{t, c}
 }
 
 // start confirms the clocks too, since the cluster may have been stopped for years.
 func (s site) start() {
 	check(s.T, s.Start())
-	for s.command("clock", "confirm", time.Now().Format(time.RFC3339)).Run() != nil && sleep.For(s.ctx, 100*time.Millisecond) {
+	for ctx := s.step(); s.command("clock", "confirm", time.Now().Format(time.RFC3339)).Run() != nil && sleep.For(ctx, 100*time.Millisecond); {
 		check(s.T, s.Crashed())
 	}
 }
@@ -179,7 +181,7 @@ func (s site) start() {
 func open(t *testing.T, archive string) site {
 	s := layOut(t, archive)
 	s.start()
-	check(t, s.WaitReady(s.ctx))
+	check(t, s.WaitReady(s.step()))
 	return s
 }
 

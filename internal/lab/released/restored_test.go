@@ -17,7 +17,7 @@ func TestABackupFromBeforeBirthTimesIsRestoredUnderANewIDOnceItIsMarked(t *testi
 	s.start()
 	var restored client.Restore
 	check(t, json.Unmarshal([]byte(s.rangefeed("restore", "--copied", "--json")), &restored))
-	check(t, s.WaitReady(s.ctx))
+	check(t, s.WaitReady(s.step()))
 	s.same("the parent is", restored.ParentID, s.parseStatus(s.saved("status.json")).ClusterID)
 	s.same("the rows are", s.rangefeed("kv", "scan", "invoice/"), s.saved("rows"))
 
