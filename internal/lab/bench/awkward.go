@@ -141,7 +141,7 @@ func (st *stage) commitOvertaken(window context.Context, w lean.Write) (r lean.R
 		return r, ctx.Err()
 	}
 	for ; ; r.Pushed++ {
-		overtaking := time.Now().Before(silentFrom)
+		overtaking := r.Pushed == 0 || time.Now().Before(silentFrom)
 		if !overtaking {
 			<-window.Done()
 		}
@@ -173,7 +173,7 @@ func (st *stage) keepManyAlive(ctx context.Context) error {
 	var live, mostLive, committed int // Both callbacks run under the client's mutex.
 	err := st.meddle(ctx, func(m *meddler) {
 		began := time.Now()
-		for i := 0; i < total && sleep.For(ctx, time.Until(began.Add(third*time.Duration(i)/time.Duration(total)))); i++ {
+		for i := 0; i == 0 || i < total && sleep.For(ctx, time.Until(began.Add(third*time.Duration(i)/time.Duration(total)))); i++ {
 			locked := false
 			m.start(&lean.Txn{
 				Writes: m.beside(randomKey(workload.Loads), randomKey(workload.Tracks)), Hold: 2 * third, TTL: stockTTL,

@@ -21,6 +21,7 @@ const (
 
 	factHotCommits = ": commits a second on the hot key"
 	factHotTries   = ": transactions begun a second on the hot key"
+	factHotWon     = ": transactions begun on the hot key that committed, however late"
 )
 
 var hotKey = []act{
@@ -53,7 +54,7 @@ func namesHotKey(s client.StoreStatus) bool {
 // writeHotKey starts a transaction on the hot key and two new ones, and closes the
 // channel when it has ended. The hot key is in the middle of the keyspace, so that
 // it is the primary of a quarter of them and a secondary of the rest.
-func (st *stage) writeHotKey(m *meddler) <-chan struct{} {
+func (st *stage) writeHotKey(m *meddler, window string) <-chan struct{} {
 	tables := []string{workload.Bids, workload.Tracks}
 	writes := m.beside(randomKey(tables[rand.IntN(2)]), randomKey(tables[rand.IntN(2)]))
 	hot := lean.Write{Key: theHotKey(), Value: fmt.Appendf(nil, `{"last":%q}`, writes[0].Key)}
@@ -61,6 +62,7 @@ func (st *stage) writeHotKey(m *meddler) <-chan struct{} {
 	m.start(&lean.Txn{Writes: append(writes, hot), Once: true}, func(r lean.Result) {
 		defer close(ended)
 		if r.Outcome == lean.Committed {
+			st.note(window+factHotWon, 1)
 			st.mu.Lock()
 			defer st.mu.Unlock()
 			st.hotCommits[int(st.now()/result.Second)]++
@@ -74,7 +76,7 @@ func (st *stage) offerToHotKey(ctx context.Context, window string, how Writing) 
 	return st.meddleBy(ctx, how, func(m *meddler) {
 		begun := 0
 		every(ctx, time.Second/time.Duration(st.cfg.HotRate), func(int) {
-			st.writeHotKey(m)
+			st.writeHotKey(m, window)
 			begun++
 		})
 		st.note(window+factHotTries, float64(begun)/float64(st.cfg.Seconds))
@@ -91,7 +93,7 @@ func (st *stage) loopOnHotKey(ctx context.Context, window string, writers int) e
 				for ctx.Err() == nil {
 					begun.Add(1)
 					select {
-					case <-st.writeHotKey(m):
+					case <-st.writeHotKey(m, window):
 					case <-ctx.Done():
 					}
 				}

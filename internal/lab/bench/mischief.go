@@ -185,9 +185,10 @@ func (s *Session) storm(ctx context.Context, name string, mixed bool) error {
 }
 
 // every calls f on a fixed schedule until ctx ends, making up for calls that come late.
+// It makes the first call in any case, so that a stall cannot make a scenario leave out a deed.
 func every(ctx context.Context, interval time.Duration, f func(i int)) {
 	began := time.Now()
-	for i := 0; sleep.For(ctx, time.Until(began.Add(time.Duration(i)*interval))); i++ {
+	for i := 0; i == 0 || sleep.For(ctx, time.Until(began.Add(time.Duration(i)*interval))); i++ {
 		f(i)
 	}
 }

@@ -63,7 +63,9 @@ func allStores(c *cluster.Cluster, _ *client.ClusterStatus) []*cluster.Node { re
 // freeze silences some nodes for the length of its window.
 func freeze(v victim) deed {
 	return func(st *stage, ctx context.Context) error {
-		if err := silence(v)(st, ctx); err != nil {
+		lasting, cancel := st.untilGivingUp(ctx) // Under overload, control's status may take longer than the window.
+		defer cancel()
+		if err := silence(v)(st, lasting); err != nil {
 			return err
 		}
 		<-ctx.Done()

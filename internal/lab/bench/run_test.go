@@ -108,7 +108,7 @@ func briefly(t *testing.T, name string) (Scenario, Config) {
 func TestTheHarshScenariosPlayAndAreChecked(t *testing.T) {
 	for name, played := range map[string]func(*summary) bool{
 		"hot-key": func(s *summary) bool {
-			return s.fact(oneWriter+factHotCommits) > 0 && s.fact(manyWriters+factHotTries) > 0 && strings.Contains(s.Summary, "status named the hot key: before 0/")
+			return s.fact(oneWriter+factHotWon) > 0 && s.fact(manyWriters+factHotTries) > 0 && strings.Contains(s.Summary, "status named the hot key: before 0/")
 		},
 		"skewed": func(s *summary) bool {
 			return s.fact(factDeadClients+" begun") >= 10 && s.before.Cool < s.before.Offered
