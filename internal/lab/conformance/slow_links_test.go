@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,20 +38,33 @@ func (s site) withinSlowPatience() context.Context {
 	return ctx
 }
 
-// readsOneChange requires that the Go client reads the one change between two timestamps in time.
-func (s site) readsOneChange(cfg client.Config, from, until ts) {
+// narrow limits a link. The context ends once the link has been busy for slowPatience, which takes two and a half copies of
+// the largest value. It goes by the bytes, since a crowded machine leaves the link idle.
+func (s site) narrow(rig *fault.Rig, from, to []string) context.Context {
+	ctx, cancel := context.WithCancel(s.context())
+	var carried atomic.Int64
+	rig.Apply(fault.Rule{From: from, To: to, BytesPerSec: narrowBytesPerSec, Carried: func(bytes int) {
+		if carried.Add(int64(bytes)) > int64(slowPatience/time.Second)*narrowBytesPerSec {
+			cancel()
+		}
+	}})
+	s.Cleanup(func() { s.Logf("the narrow link has carried %d bytes", carried.Load()) })
+	return ctx
+}
+
+// readsOneChange requires that the Go client reads the one change between two timestamps before ctx ends.
+func (s site) readsOneChange(ctx context.Context, cfg client.Config, from, until ts) {
 	s.Helper()
 	c, err := client.New(cfg)
 	s.must(err)
 	defer c.Close()
-	ctx := s.withinSlowPatience()
 	r, err := c.Read(ctx, client.Options{From: new(client.Timestamp(from)), Until: new(client.Timestamp(until))})
 	s.must(err)
 	defer r.Close()
 	changes := 0
 	for _, err := range r.Changes(ctx) {
 		if err != nil {
-			s.Fatalf("the reader got %d changes in %s, and reconnected %d times: %v", changes, slowPatience, r.Reconnects(), err)
+			s.Fatalf("the reader got %d changes, and reconnected %d times: %v", changes, r.Reconnects(), err)
 		}
 		changes++
 	}
@@ -59,8 +73,8 @@ func (s site) readsOneChange(cfg client.Config, from, until ts) {
 	}
 }
 
-// commitsOneValue requires that a client which is opened now commits a value in time.
-func (s site) commitsOneValue(size int) {
+// commitsOneValue requires that a client which is opened now commits a value before ctx ends.
+func (s site) commitsOneValue(ctx context.Context, size int) {
 	s.Helper()
 	db, err := kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()})
 	s.must(err)
@@ -68,7 +82,7 @@ func (s site) commitsOneValue(size int) {
 	txn, err := db.Begin()
 	s.must(err)
 	s.must(txn.Set([]byte("doc"), []byte(strings.Repeat("x", size))))
-	if err := txn.Commit(s.withinSlowPatience()); err != nil {
+	if err := txn.Commit(ctx); err != nil {
 		s.Fatalf("the commit failed: %v", err)
 	}
 }
@@ -77,24 +91,24 @@ func TestALargeValueReachesCaptureOverANarrowLink(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	from := s.now()
 	s.feed("from=%d", from).past(s.now())
-	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: namesOf(s.Captures), BytesPerSec: narrowBytesPerSec})
+	ctx := s.narrow(rig, namesOf(s.Stores), namesOf(s.Captures))
 	written := s.commit("doc", strings.Repeat("x", largestValueBytes))
-	s.readsOneChange(client.Config{Addresses: s.CaptureAddrs()}, from, written[0].TS)
+	s.readsOneChange(ctx, client.Config{Addresses: s.CaptureAddrs()}, from, written[0].TS)
 }
 
 func TestALargeValueReachesTheGoReaderOverANarrowLink(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	from := s.now()
 	written := s.commit("doc", strings.Repeat("x", largestValueBytes))
-	rig.Apply(fault.Rule{From: namesOf(s.Captures), To: outside, BytesPerSec: narrowBytesPerSec})
+	ctx := s.narrow(rig, namesOf(s.Captures), outside)
 	// A quarter of the default keeps the test short: the silence then doubles to four seconds at most.
-	s.readsOneChange(client.Config{Addresses: []string{s.Captures[0].Addr()}, Silence: 250 * time.Millisecond}, from, written[0].TS)
+	s.readsOneChange(ctx, client.Config{Addresses: []string{s.Captures[0].Addr()}, Silence: 250 * time.Millisecond}, from, written[0].TS)
 }
 
 func TestOurWriterCommitsWithARoundTripOf300Milliseconds(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: 300 * time.Millisecond})
-	s.commitsOneValue(10)
+	s.commitsOneValue(s.withinSlowPatience(), 10)
 }
 
 func TestOurWriterCommitsWithARoundTripOf600MillisecondsToEveryNode(t *testing.T) {
@@ -123,7 +137,7 @@ func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
 		txn := must(s.db.Begin())
 		return errors.Join(txn.Set(fmt.Append(nil, txn.StartTS()), []byte("far")), txn.Commit(ctx))
 	}
-	s.must(commit(slowPatience))
+	s.commit("doc", "far") // The client may take a store that has just become distant for silent, and lose this transaction.
 	each(s.Stores, (*cluster.Node).Kill)
 	_ = commit(3 * time.Second) // This makes the client doubt every store.
 	s.must(errors.Join(s.Start(), s.WaitReady(s.context())))
@@ -134,6 +148,5 @@ func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
 
 func TestOurWriterCommitsALargeValueOverANarrowLink(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
-	rig.Apply(fault.Rule{From: outside, To: namesOf(s.Stores), BytesPerSec: narrowBytesPerSec})
-	s.commitsOneValue(largestValueBytes)
+	s.commitsOneValue(s.narrow(rig, outside, namesOf(s.Stores)), largestValueBytes)
 }

@@ -29,6 +29,8 @@ type Rule struct {
 	Cut         bool
 	Delay       time.Duration
 	BytesPerSec int // Zero: no limit.
+	// Carried, if set, is told the size of each piece that has passed under BytesPerSec. Calls may overlap.
+	Carried func(bytes int)
 	// Reset ends the connections that the rule held when it is lifted, as if
 	// they had timed out. Otherwise their bytes arrive late.
 	Reset bool
@@ -198,6 +200,9 @@ func (n *Network) pump(ctx context.Context, src, dst net.Conn, dialler, from, to
 			<-ctx.Done()
 			return
 		}
+		if link.Carried != nil {
+			link.Carried(len(c.bytes))
+		}
 	}
 	n.passable(ctx, dialler, from, to)
 }
@@ -228,7 +233,7 @@ func (n *Network) link(dialler, from, to string) (sum Rule, changed <-chan struc
 			sum.Cut, sum.Reset = sum.Cut || r.Cut, sum.Reset || r.Reset
 			sum.Delay += r.Delay
 			if r.BytesPerSec > 0 {
-				sum.BytesPerSec = r.BytesPerSec
+				sum.BytesPerSec, sum.Carried = r.BytesPerSec, r.Carried
 			}
 		}
 	}
