@@ -9,7 +9,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/uplink"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -76,9 +75,9 @@ func TestAStoresEarlierProcessHasNoSayInTheTimelineOfItsSuccessor(t *testing.T) 
 	}
 	conn := must(controltest.Dial(c.Nodes[0].Address))(t)
 	defer conn.Close()
-	control, id := pb.NewControlClient(conn), stores[0].ID
-	join := func(token uint64) uint64 {
-		return must(control.Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), StoreId: id, ClusterId: cluster, Address: stores[0].Address, Token: token}))(t).Incarnation
+	control, link, id := pb.NewControlClient(conn), c.Link(), stores[0].ID
+	join := func() uint64 {
+		return must(link.Join(ctx, &pb.JoinRequest{StoreId: id, ClusterId: cluster, Address: stores[0].Address}))(t).Incarnation
 	}
 	told := func(incarnation uint64) (uint64, error) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -88,7 +87,8 @@ func TestAStoresEarlierProcessHasNoSayInTheTimelineOfItsSuccessor(t *testing.T) 
 		notice, err := stream.Recv()
 		return timeline.Chain(notice.GetTimelines()).Current(), err
 	}
-	for token, earlier := uint64(2), join(1); token < 5; token++ {
+	earlier := join()
+	for range 3 {
 		must(told(earlier))(t)
 		last := make(chan uint64, 1)
 		go func(incarnation uint64) {
@@ -98,7 +98,7 @@ func TestAStoresEarlierProcessHasNoSayInTheTimelineOfItsSuccessor(t *testing.T) 
 			}
 			last <- latest
 		}(earlier)
-		earlier = join(token)
+		earlier = join()
 		if theirs, ours := <-last, must(told(earlier))(t); theirs >= ours {
 			t.Fatalf("the earlier process was let into timeline %d, and its successor serves in %d", theirs, ours)
 		}

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -47,6 +48,24 @@ func (n *testNode) loseHold() {
 	})
 }
 
+// logWithout stops the only other node that runs, and has n log an entry. For that n must still lead, which it
+// does for one election timeout. If the other takes longer to stop, it is started and stopped again.
+func (n *testNode) logWithout(other *testNode) {
+	for ctx := bounded(n.t); ; startAll(other) {
+		n.takeLead()
+		s := n.member.Load().Server
+		other.stop()
+		proposing, cancel := context.WithTimeout(ctx, time.Second)
+		err := s.Process(proposing, &raftpb.Message{
+			Type: raftpb.MsgProp.Enum(), From: new(uint64(s.MemberID())), To: new(uint64(s.MemberID())), Entries: []*raftpb.Entry{{}},
+		})
+		if cancel(); err == nil {
+			return
+		}
+		check(n.t, ctx.Err())
+	}
+}
+
 func TestANodeThatLagsDoesNotCopyDamageAndOutvoteTheSoundOne(t *testing.T) {
 	t.Parallel()
 	for name, write := range map[string]func(*testNode){
@@ -61,14 +80,7 @@ func TestANodeThatLagsDoesNotCopyDamageAndOutvoteTheSoundOne(t *testing.T) {
 			write(spoilt)
 			sound.checkHold()
 			// An entry that only the sound node has makes it the first leader. The lead then passes to the damaged one, as the third starts.
-			s := sound.member.Load().Server
-			if !sound.Leads() {
-				check(t, passLead(bounded(t), s, sound.self, postTimeout))
-			}
-			spoilt.stop()
-			check(t, s.Process(bounded(t), &raftpb.Message{
-				Type: raftpb.MsgProp.Enum(), From: new(uint64(s.MemberID())), To: new(uint64(s.MemberID())), Entries: []*raftpb.Entry{{}},
-			}))
+			sound.logWithout(spoilt)
 			sound.stop()
 			spoilt.loseHold()
 			startAll(nodes...)
@@ -207,9 +219,7 @@ func TestANodeThatLagsCatchesUpThoughTheLeadersCopiesAreDamaged(t *testing.T) {
 	lagging.stop()
 	spoilt.writeHold()
 	spoilt.writeMany()
-	if !sound.Leads() { // The lead passes to the other as the third starts.
-		check(t, passLead(bounded(t), sound.member.Load().Server, sound.self, postTimeout))
-	}
+	sound.takeLead() // The lead passes to the other as the third starts.
 	spoilt.member.Load().Server.Backend().ForceCommit()
 	spoilt.replace(spoilt.database(), `"peerURLs"`, `"peerURLz"`)
 	startAll(lagging)
