@@ -170,8 +170,7 @@ func TestARunningNodeFindsDamageToARecordThatNobodyReads(t *testing.T) {
 	t.Parallel()
 	n := startThree(t)[0]
 	n.writeHold()
-	n.member.Load().Server.Backend().ForceCommit()
-	n.replace(n.database(), hold, "billing is at 9000")
+	n.damageRunning(hold, "billing is at 9000")
 	n.awaitRejoin()
 	n.checkHold()
 }
@@ -220,8 +219,7 @@ func TestANodeThatLagsCatchesUpThoughTheLeadersCopiesAreDamaged(t *testing.T) {
 	spoilt.writeHold()
 	spoilt.writeMany()
 	sound.takeLead() // The lead passes to the other as the third starts.
-	spoilt.member.Load().Server.Backend().ForceCommit()
-	spoilt.replace(spoilt.database(), `"peerURLs"`, `"peerURLz"`)
+	spoilt.damageRunning(`"peerURLs"`, `"peerURLz"`)
 	startAll(lagging)
 	lagging.checkHold()
 }
@@ -240,8 +238,7 @@ func TestALeaderWhoseCopiesAreDamagedKeepsNoRestartedNodeWaiting(t *testing.T) {
 	spoilt.writeMany()
 	spoilt.takeLead()
 	s := spoilt.member.Load().Server
-	s.Backend().ForceCommit()
-	spoilt.replace(spoilt.database(), `"peerURLs"`, `"peerURLz"`)
+	spoilt.damageRunning(`"peerURLs"`, `"peerURLz"`)
 	s.MendPeer(cutOff)
 	sound.stop()
 	startAll(sound)

@@ -70,6 +70,15 @@ func (n *testNode) replace(path, old, with string) {
 	}
 }
 
+// damageRunning is replace in a running node's database. It holds etcd's commits back, since one could move the text meanwhile.
+func (n *testNode) damageRunning(old, with string) {
+	db := n.member.Load().Server.Backend()
+	db.ForceCommit()
+	db.BatchTx().LockOutsideApply()
+	defer db.BatchTx().Unlock()
+	n.replace(n.database(), old, with)
+}
+
 // edit changes a stopped node's database in a way that leaves its structure sound.
 func (n *testNode) edit(bucket backend.Bucket, change func(*bbolt.Bucket) error) {
 	db, err := bbolt.Open(n.database(), 0o600, nil)
@@ -161,8 +170,7 @@ func TestARecordThatIsDamagedWhileTheNodeRunsIsNeverHandedOut(t *testing.T) {
 	n := nodes[0]
 	n.writeHold()
 	s := n.member.Load().Server
-	s.Backend().ForceCommit()
-	n.replace(n.database(), hold, "billing is at 9000")
+	n.damageRunning(hold, "billing is at 9000")
 	resp, err := s.Range(t.Context(), &etcdserverpb.RangeRequest{Key: []byte("holds"), Serializable: true})
 	if check(t, err); bytes.Contains(resp.Kvs[0].Value, []byte(hold)) {
 		t.Fatal("etcd does not see the damage")
