@@ -26,4 +26,4 @@ Nothing can help if whatever filled the disk also takes the room that the ballas
 **Cost.** The last tenth of a small disk, or the last GiB, holds no data. A large store has more tables. In the case above, the disks now go from 80% full to 85%, and then to 55%.
 
 **Tests.** `TestGivingBackSpaceDoesNotNeedAsMuchAgain`, `TestACompactionThatWouldFillTheDiskIsPutOff`, `TestAnEngineWhoseDiskHasFilledWhileItWasClosedOpensAgain` and `TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk` in `internal/store/engine`,
-`TestAFullStoreRefusesValuesAndTakesDeletes`, `TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted` and `TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse` in `internal/store`, and `TestAStoreThatIsShortOfRoomIsGivenNoReplica` and `TestLeadersLeaveAFullStoreUnlessAllAreFull` in `internal/control/placement`.
+`TestAFullStoreRefusesValuesAndTakesDeletes` in `internal/store/replica`, `TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted` and `TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse` in `internal/store`, and `TestAStoreThatIsShortOfRoomIsGivenNoReplica` and `TestLeadersLeaveAFullStoreUnlessAllAreFull` in `internal/control/placement`.

@@ -160,6 +160,8 @@ func (sch *scheduler) run(req *Request) {
 		req.Done(nil, sch.staleError(r, req.Version))
 	case sch.unavailable(r):
 		sch.park(r, &r.parked, req, &NotLeaderError{Range: r.rangeID})
+	case req.Command.Puts && sch.peers.Self.Full: // Deletes pass, since they are the way to more room.
+		sch.refuseLocks(req, txn.BeginAgain(errDiskFull))
 	case req.Command.Puts && !sch.peers.HasRoom(r.desc):
 		sch.refuseLocks(req, txn.BeginAgain(errQuorumFull))
 	case req.Command.Kind == txn.Locks && sch.copies.refusesLocks(r):
