@@ -21,6 +21,10 @@ the size doubles again only after 20 times what the failure cost, and at least 3
 | Make a dead letter of a record that is too slow | A lock that somebody holds would turn sound rows into dead letters |
 | Turn `statement_timeout` off | It is the operator's guard against long writes. We lift it only for the jobs that cover whole tables |
 
+**One attempt's rate misled under Kafka's quotas.** A broker answers a request that exceeds the quota at once, and keeps the next one waiting. At 250 kB/s and a timeout of 15 s, a commit of 1.6 MB took 0.8 s.
+The next had 3.2 MB, paid for both, and timed out, and the pair repeated. That happened in two runs of five, which committed 2,816 rows in a minute where the others had about 6,300.
+The size now follows the slower of the last attempt's rate and that of the last two, failed ones included. The first commit that meets the quota can still time out.
+
 **A new column in PostgreSQL** was at first left under the timeout. With a trigger of 10 ms a row and a timeout of 2 s, the fill of 400 rows failed for ever, and locked readers out at each try.
 Smaller statements would not shorten that one transaction, and its sums cannot be split. So it runs without the timeout, which becomes its `lock_timeout` if there is none, since readers queue behind its waits.
 

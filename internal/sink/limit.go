@@ -134,6 +134,9 @@ type sizeLimit struct {
 	bytes     int           // Zero means no limit.
 	timeout   time.Duration // How long the last failed attempt took, if it was too slow.
 	holdUntil time.Time     // Until then, only an attempt with time to spare raises the size.
+	// These are of the previous attempt.
+	lastSize int
+	lastTook time.Duration
 }
 
 // newSizeLimit takes the destination's time limit, or zero if none is known.
@@ -177,6 +180,7 @@ func (l *sizeLimit) failed(size int, took time.Duration, over *LimitError) {
 	if over.Slow {
 		l.timeout = took
 	}
+	l.lastSize, l.lastTook = size, took
 	l.holdUntil = time.Now().Add(max(holdFactor*took, minHold))
 	l.log.Info("making "+l.of+" smaller", "bytes", l.bytes, "because", over)
 }
@@ -185,11 +189,14 @@ func (l *sizeLimit) failed(size int, took time.Duration, over *LimitError) {
 func (l *sizeLimit) succeeded(size int, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// A quota may let one attempt through, and make the next wait for it. So the slower of this attempt's rate and that of the last two counts.
+	cost := max(float64(took), float64(took+l.lastTook)*float64(size)/float64(max(size+l.lastSize, 1)))
+	l.lastSize, l.lastTook = size, took
 	if l.bytes == 0 || size <= l.bytes/2 {
 		return
 	}
-	// At this attempt's rate, an attempt that is this many times as large would use its share of the time limit.
-	factor := min(float64(cmp.Or(l.stated, l.timeout))/float64(timeMargin*took+1), maxGrowth)
+	// At that rate, an attempt that is this many times as large would use its share of the time limit.
+	factor := min(float64(cmp.Or(l.stated, l.timeout))/(timeMargin*cost+1), maxGrowth)
 	switch {
 	case l.stated != 0:
 		l.bytes = max(int(factor*float64(size)), l.bytes/2, 1)

@@ -164,3 +164,22 @@ func TestStatedTimeoutIsNeverReachedAtASteadyRate(t *testing.T) {
 		}
 	}
 }
+
+// Kafka answers a request that exceeds a quota at once, and then keeps the next one waiting.
+func TestACommitOnAQuotasCreditLeavesTheNextTimeToPayForBoth(t *testing.T) {
+	t.Parallel()
+	const timeout, bytesPerSecond, tooMany = 15 * time.Second, 250e3, 3_200_000
+	for before, attempt := range map[string]func(*sizeLimit){
+		"a timeout":     func(l *sizeLimit) { l.failed(tooMany, timeout, &LimitError{Slow: true}) },
+		"a slow commit": func(l *sizeLimit) { l.succeeded(tooMany, timeout-time.Second) },
+	} {
+		l := newSizeLimit(slog.New(slog.DiscardHandler), "commits", timeout)
+		l.bytes = tooMany
+		attempt(l)
+		owed := l.allowed()
+		l.succeeded(owed, 800*time.Millisecond)
+		if next := time.Duration(owed+l.allowed()) * time.Second / bytesPerSecond; next >= timeout {
+			t.Errorf("after %s and a quick commit, the next would take %s", before, next)
+		}
+	}
+}
