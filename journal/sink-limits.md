@@ -23,7 +23,7 @@ the size doubles again only after 20 times what the failure cost, and at least 3
 
 **One attempt's rate misled under Kafka's quotas.** A broker answers a request that exceeds the quota at once, and keeps the next one waiting. At 250 kB/s and a timeout of 15 s, a commit of 1.6 MB took 0.8 s.
 The next had 3.2 MB, paid for both, and timed out, and the pair repeated. That happened in two runs of five, which committed 2,816 rows in a minute where the others had about 6,300.
-The size now follows the slower of the last attempt's rate and that of the last two, failed ones included. The first commit that meets the quota can still time out.
+The size now follows the slower of the last attempt's rate and that of the last two, failed ones included. The first commit that meets the quota can still time out. It did in three runs of three, no later one did, and they committed 4,608 to 5,250 rows.
 
 **A new column in PostgreSQL** was at first left under the timeout. With a trigger of 10 ms a row and a timeout of 2 s, the fill of 400 rows failed for ever, and locked readers out at each try.
 Smaller statements would not shorten that one transaction, and its sums cannot be split. So it runs without the timeout, which becomes its `lock_timeout` if there is none, since readers queue behind its waits.
