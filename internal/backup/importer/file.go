@@ -84,7 +84,7 @@ func (f *File) parse(d *jsontext.Decoder, value jsontext.Value) (row, error) {
 		return row{}, errNotUTF8
 	}
 	if err := value.Format(jsontext.PreserveRawStrings(true)); err != nil {
-		return row{}, fmt.Errorf("it is not one whole JSON object: %w", err)
+		return row{}, fmt.Errorf("it is not one whole JSON object, as each line must be: %w", err)
 	} else if value.Kind() != '{' {
 		return row{}, errors.New("it is not a JSON object: put one object on each line")
 	}

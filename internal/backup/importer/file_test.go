@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -51,11 +52,24 @@ func parquetSample(t *testing.T) string {
 	return out.String()
 }
 
+// parquetCell returns a file with one row, whose only column is id.
+func parquetCell(t *testing.T, column parquet.Node, value any) string {
+	var out bytes.Buffer
+	w := parquet.NewGenericWriter[any](&out, parquet.NewSchema("row", parquet.Group{"id": column}))
+	_, err := w.WriteRows([]parquet.Row{{parquet.ValueOf(value).Level(0, 0, 0)}})
+	must(t, err)
+	must(t, w.Close())
+	return out.String()
+}
+
 func TestRowsKeepTheirTextAndDigits(t *testing.T) {
 	for _, c := range []struct{ format, content, want string }{
 		{JSONLines, "\ufeff{\"n\": 1.10, \"id\": 12345678901234567890123}\r\n \r\n" + `{"x":{"id":1},"id":"\u00e9<"}`,
 			`p/12345678901234567890123 {"n":1.10,"id":12345678901234567890123};p/é< {"x":{"id":1},"id":"\u00e9<"};`},
 		{CSV, "\ufeff\r\n\"id\",n,\r\n007, 1e3,\r\n,,\r\n \r\nnull,\"a,\"\"\nb\",", `p/007 {"id":"007","n":" 1e3"};p/null {"id":"null","n":"a,\"\nb"};`},
+		{JSONLines, "\ufeff{\"id\":1}\n\ufeff{\"id\":2}", `p/1 {"id":1};p/2 {"id":2};`},
+		{CSV, "\ufeff\ufeffn,id\nid,id", `p/id {"n":"id","id":"id"};`},
+		{Parquet, parquetCell(t, parquet.Time(parquet.Nanosecond), int64(24*time.Hour-1)), `p/23:59:59.999999999 {"id":"23:59:59.999999999"};`},
 		{Parquet, parquetSample(t), `p/18446744073709551615 {"id":18446744073709551615,"price":9999999999999999.90,"fee":-0.005,"day":"1969-12-31",` +
 			`"at":"1970-01-01T00:00:00.000001Z","note":"é","stops":[{"docks":[1,2]},{"docks":[]},{"docks":[3]}],"tags":{"7":"x"}};` +
 			`p/0 {"id":0,"price":0.00,"fee":0.000,"day":"1970-01-01","at":"1970-01-01T00:00:00Z","note":null,"stops":[],"tags":{}};`},
@@ -123,6 +137,11 @@ func TestABadFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{CSV, "id\ncaf\xe9\n", "line 2: the text is not UTF-8"},
 		{CSV, "\xff\xfei\x00d\x00", "UTF-16"},
 		{CSV, "id\n", "no rows"},
+		{CSV, "id,n\n1,a\nid,n\n2,b\n", "line 3: it names the columns again"},
+		{CSV, "\ufeffid,n\n1,a\n\ufeffn,id\nb,2\n", "line 3: it names the columns again"},
+		{Parquet, parquetCell(t, parquet.Time(parquet.Microsecond), (49 * time.Hour).Microseconds()), `row 1: field "id": it is not a time of day`},
+		{Parquet, parquetCell(t, parquet.Time(parquet.Microsecond), int64(-1)), "it is not a time of day"},
+		{Parquet, parquetCell(t, parquet.IntervalNode(), [12]byte{4: 3}), "the type INTERVAL is not supported"},
 		{Parquet, parquetSample(t)[:200], "not a whole Parquet file"},
 	} {
 		if _, err := open(t, c.content, Options{Format: c.format}); err == nil || !strings.Contains(err.Error(), c.want) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -124,6 +125,9 @@ func (c columns) appendField(out []byte, node parquet.Node) ([]byte, error) {
 // appendValue appends one occurrence of a node.
 func (c columns) appendValue(out []byte, node parquet.Node) ([]byte, error) {
 	if node.Leaf() {
+		if old := node.Type().ConvertedType(); old != nil && *old == deprecated.Interval { // It has no logical type, so it would pass for binary.
+			return nil, unsupported(node.Type())
+		}
 		return appendScalar(out, c.values[0][0], logicalType(node))
 	}
 	switch logical := logicalType(node).(type) {

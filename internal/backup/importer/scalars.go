@@ -28,8 +28,8 @@ func logicalType(node parquet.Node) format.LogicalTypeValue {
 	return nil
 }
 
-func unsupported(logical format.LogicalTypeValue) error {
-	return fmt.Errorf("the type %v is not supported: export it as a string", logical)
+func unsupported(kind any) error {
+	return fmt.Errorf("the type %v is not supported: export it as a string", kind)
 }
 
 // appendScalar appends a Parquet value as JSON, without rounding it.
@@ -52,7 +52,11 @@ func appendScalar(out []byte, v parquet.Value, logical format.LogicalTypeValue) 
 	case *format.DateType:
 		return appendText(out, time.Unix(signed(v)*secondsPerDay, 0).UTC().Format(time.DateOnly))
 	case *format.TimeType:
-		return appendText(out, instant(v, t.Unit).Format(clockLayout))
+		at := instant(v, t.Unit)
+		if at.Unix() < 0 || at.Unix() >= secondsPerDay { // fastparquet stores durations as times.
+			return nil, errors.New("it is not a time of day, and may be a duration: export it as a number or a string")
+		}
+		return appendText(out, at.Format(clockLayout))
 	case *format.TimestampType:
 		if t.IsAdjustedToUTC {
 			return appendText(out, instant(v, t.Unit).Format(time.RFC3339Nano))

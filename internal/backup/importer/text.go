@@ -32,8 +32,8 @@ func (f *File) text() (io.Reader, error) {
 		return nil, errors.New("the file is UTF-16 or UTF-32: save it as UTF-8")
 	case strings.Contains(strings.TrimSpace(start), "\r") && !strings.Contains(start, "\n"):
 		return nil, errCarriageReturns
-	case strings.HasPrefix(start, byteOrderMark):
-		_, err := in.Discard(len(byteOrderMark))
+	case strings.HasPrefix(start, byteOrderMark): // A program that took the mark for text has added a second.
+		_, err := in.Discard(len(start) - len(strings.TrimLeft(start, byteOrderMark)))
 		return in, err
 	}
 	return in, nil
@@ -66,6 +66,7 @@ func (f *File) eachLine(visit func(line int, offset int64, text []byte) error) e
 
 func (f *File) readJSONLines(emit emitter) error {
 	return f.eachLine(func(line int, offset int64, text []byte) error {
+		text = bytes.TrimLeft(text, byteOrderMark) // Files that have been joined have one each.
 		return emit(line, offset, bytes.Clone(bytes.TrimSpace(text)))
 	})
 }
@@ -82,6 +83,9 @@ func (f *File) readCSV(emit emitter) error {
 				return f.errorAt(line, err)
 			}
 			return nil
+		}
+		if repeatsHeader(header, cells) {
+			return f.errorAt(line, errors.New("it names the columns again, as when files have been joined: import each file by itself, or rename a column if this is a row"))
 		}
 		value, err := csvObject(header, cells)
 		if err != nil {
@@ -155,6 +159,16 @@ func checkHeader(header []string, key string) error {
 	return fmt.Errorf("the header has no column %q, only %.40q: %s", key, header, advice)
 }
 
+// repeatsHeader reports whether a row has the header's names, in any order.
+func repeatsHeader(header, cells []string) bool {
+	for _, name := range header {
+		if !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimPrefix(cell, byteOrderMark) == name }) {
+			return false
+		}
+	}
+	return true
+}
+
 func csvObject(header, cells []string) (out []byte, err error) {
 	if len(cells) != len(header) {
 		return nil, fmt.Errorf("the header has %d cells, but this row has %d", len(header), len(cells))
@@ -164,7 +178,7 @@ func csvObject(header, cells []string) (out []byte, err error) {
 		if name == "" && cells[i] == "" {
 			continue // Spreadsheets save unused columns.
 		} else if name == "" {
-			return nil, fmt.Errorf("column %d has a value, but no name in the header", i+1)
+			return nil, fmt.Errorf("column %d has a value, but no name in the header: name it there, or save the file without it", i+1)
 		}
 		if out, err = appendName(out, name); err != nil {
 			return nil, err
