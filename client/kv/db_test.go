@@ -83,6 +83,25 @@ func refusal(text string) (*tikvrpc.Response, error) {
 	return &tikvrpc.Response{Resp: &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: text}}}}, nil
 }
 
+// checkWritesAmidAScan needs a cluster whose only key above "b" is "n", with an empty value. It commits nothing.
+func checkWritesAmidAScan(t *testing.T, db *kv.DB) {
+	txn, err := db.Begin(t.Context())
+	succeed(t, err)
+	for _, key := range []string{"b", "k", "l", "m", "n", "o", "z"} {
+		succeed(t, txn.Set([]byte(key), nil))
+	}
+	var rows []string
+	succeed(t, txn.Scan(t.Context(), []byte("k"), []byte("z"), func(key, value []byte) bool {
+		rows = append(rows, fmt.Sprintf("%s=%s", key, value))
+		succeed(t, errors.Join(txn.Set([]byte("c"), nil), txn.Delete([]byte("l")), txn.Set([]byte("n"), []byte("new")),
+			txn.Scan(t.Context(), nil, nil, func(_, _ []byte) bool { return false })))
+		return true
+	}))
+	if strings.Join(rows, " ") != "k= m= n=new o=" {
+		t.Errorf("a scan that writes and scans as it goes gave %q", rows)
+	}
+}
+
 func TestADBDoesTheSameInWhicheverProtocolTheClusterAsksFor(t *testing.T) {
 	for _, how := range []kv.Protocol{kv.Sequenced, kv.TwoPhase} {
 		t.Run(how.String(), func(t *testing.T) {
@@ -115,6 +134,7 @@ func TestADBDoesTheSameInWhicheverProtocolTheClusterAsksFor(t *testing.T) {
 				t.Errorf("a key that it had locked has changed, and its commit gave %v", err)
 			}
 			expectValues(t, db, map[string]string{"n": ""}, "c", "u")
+			checkWritesAmidAScan(t, db)
 
 			_, err = db.Write(ctx, puts("", "spare")...)
 			succeed(t, err)

@@ -16,9 +16,6 @@ var placeholder = []byte{0}
 
 // stage copies the writes into the stock client's transaction.
 func (t *Txn) stage() (err error) {
-	if t.ended {
-		return errEnded
-	}
 	for _, m := range t.mutations {
 		switch {
 		case m.Op == kvrpcpb.Op_Lock:

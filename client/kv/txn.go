@@ -109,22 +109,38 @@ func (db *DB) batchGet(ctx context.Context, ts Timestamp, keys [][]byte) (map[st
 }
 
 // Scan calls each for the keys from start up to end, in order, until that returns false. An empty end is no bound.
+// each may use the transaction. The rest of the scan shows what it writes, except for keys that it adds.
 func (t *Txn) Scan(ctx context.Context, start, end []byte, each func(key, value []byte) bool) error {
-	if err := t.stage(); err != nil {
-		return err
+	if t.ended {
+		return errEnded
 	}
-	rows, err := t.stock.Iter(start, end)
+	// The stock client's own merge repeats rows if its transaction is written to meanwhile.
+	var own []string
+	for key := range t.mutations {
+		if key >= string(start) && (len(end) == 0 || key < string(end)) {
+			own = append(own, key)
+		}
+	}
+	slices.Sort(own)
+	visit := func(key, value []byte, found bool) bool {
+		if m := t.mutations[string(key)]; m != nil && m.Op != kvrpcpb.Op_Lock {
+			value, found = bytes.Clone(m.Value), m.Op == kvrpcpb.Op_Put
+		}
+		return !found || each(key, value)
+	}
+	rows, err := t.stock.GetSnapshot().Iter(start, end)
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
-	for ; err == nil && rows.Valid(); err = errors.Join(rows.Next(), ctx.Err()) {
-		value := rows.Value()
-		if m := t.mutations[string(rows.Key())]; m != nil && m.Op == kvrpcpb.Op_Put {
-			value = m.Value
+	for ; err == nil; err = errors.Join(rows.Next(), ctx.Err()) {
+		for ; len(own) > 0 && (!rows.Valid() || own[0] <= string(rows.Key())); own = own[1:] {
+			if stored := rows.Valid() && own[0] == string(rows.Key()); !stored && !visit([]byte(own[0]), nil, false) {
+				return nil
+			}
 		}
-		if !each(rows.Key(), value) {
-			break
+		if !rows.Valid() || !visit(rows.Key(), rows.Value(), true) {
+			return nil
 		}
 	}
 	return err
