@@ -81,7 +81,7 @@ func decode(raw []byte) any {
 	return n
 }
 
-// nullsAreFalse rewrites a condition so that a missing or null field is no error. Its own fields are null, it is not true, and it is neither above nor below anything.
+// nullsAreFalse rewrites a condition so that a missing or null field or element is no error. Its own fields are null, it is not true, and it is neither above nor below anything.
 type nullsAreFalse struct{}
 
 func (nullsAreFalse) Visit(node *ast.Node) {
@@ -92,8 +92,16 @@ func (nullsAreFalse) Visit(node *ast.Node) {
 	isSet := func(n ast.Node) ast.Node { return binary(n, "!=", &ast.NilNode{}) }
 	switch n := (*node).(type) {
 	case *ast.MemberNode:
-		n.Optional = true
-		ast.Patch(node, &ast.ChainNode{Node: n})
+		if _, byName := n.Property.(*ast.StringNode); byName {
+			n.Optional = true
+			ast.Patch(node, &ast.ChainNode{Node: n})
+		} else { // Unlike an index, get gives nil beyond an array's end.
+			ast.Patch(node, &ast.BuiltinNode{Name: "get", Arguments: []ast.Node{n.Node, n.Property}})
+		}
+	case *ast.PredicateNode:
+		n.Node = orFalse(n.Node)
+	case *ast.ConditionalNode:
+		n.Cond = orFalse(n.Cond)
 	case *ast.UnaryNode:
 		if n.Operator == "!" || n.Operator == "not" {
 			n.Node = orFalse(n.Node)

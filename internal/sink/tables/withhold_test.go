@@ -44,6 +44,10 @@ func TestWhere(t *testing.T) {
 		`value.missing > 1`: false, `value.missing.deeper <= 1`: false, `value.none`: false, `!value.missing`: true,
 		`value.missing || value.on`: true, `value.missing != "draft"`: true, `value.missing == nil`: true, `value.missing startsWith "a"`: false,
 		`value.missing in [1, 2]`: false, `value.missing not in ["a"]`: true, `value.amount in [12, 13]`: false,
+		`any(value.stops, .hazmat)`: false, `none(value.stops, .hazmat)`: true, `all(value.stops, .hazmat)`: false, `count(value.stops, .hazmat) == 0`: true,
+		`value.missing ? false : true`: true, `value.on ? false : true`: false, `(value.missing ?: 3) == 3`: true,
+		`value.stops[0].city == "Reno"`: true, `value.stops[-2]["city"] == "Reno"`: true, `value.stops[2].city == "Reno"`: false,
+		`value.stops[-3] == nil`: true, `value.missing?.[0].city == nil`: true, `split(key, "/")[1] == "1"`: true, `value[lower("ON")]`: true,
 	} {
 		got := withRules(t, "where: '"+condition+"'").Tables[0].View([]byte("load/1"), []byte(value))
 		if want && string(got) != value || !want && got != nil {
