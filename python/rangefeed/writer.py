@@ -122,6 +122,8 @@ class Database:
             if inspect.iscoroutine(result := work(txn)):
                 result.close()
                 raise TypeError("update() cannot await: give it a plain function, and call it through asyncio.to_thread")
+            if inspect.isgenerator(result) or inspect.isasyncgen(result):
+                raise TypeError("update() does not run a generator, whose writes would be lost: give it a plain function with a loop")
             try:
                 return txn.commit()
             except Aborted as abort:

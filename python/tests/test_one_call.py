@@ -129,3 +129,6 @@ class OneCall(unittest.TestCase):
         self.assertEqual((caught.exception.transaction.commit(), db.reads), (500, {100, 102}))
         self.assertEqual(pickle.loads(pickle.dumps(caught.exception)).args, caught.exception.args)
         self.assertRaises(Aborted, db.update, lambda txn: txn.put("a", "v"))
+
+    def test_update_refuses_work_that_is_a_generator_and_so_has_not_run(self) -> None:
+        self.assertRaises(TypeError, Scripted().update, lambda txn: (txn.put(key, "v") for key in "ab"))
