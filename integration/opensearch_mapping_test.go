@@ -172,9 +172,11 @@ func everyOrderOfArrival(t *testing.T, o openSearchSystem) {
 		{"period", []string{`"2027-01"`, `"2027-03"`}, map[string]int{">=2027-02": 1, "2027-03": 1}},
 		{"seen", []string{`"2027-01-01T10:00:00UTC"`, `"2027-03-01T10:00:00Europe/Paris"`}, map[string]int{">=2027-02-01": 1}},
 		{"part", []string{`"4410-05"`, `"4410-56"`}, map[string]int{`"4410-05"`: 1}},
+		{"stamp", []string{`"2027-01-31 23:30:00"`, `"2027-03-01 10:00:00"`, `"2027/03/02"`}, map[string]int{">=2027-02-01": 2, "<2027-02-01": 1, "2027-03-01": 1, `["2027-03-01 09:59" TO "2027-03-01 10:00:00"]`: 1}},
+		{"deliveredAt", []string{`""`, `"2027-01-31T23:30:00Z"`, `"2027-03-01T10:00:00Z"`}, map[string]int{">=2027-02-01": 1, "[2027-01-01 TO 2027-02-01}": 1, `"2027-03-01T10:00:00Z"`: 1}},
+		{"rate", []string{`"8"`, `10`}, map[string]int{">9": 1, "<9": 1}},
 		{"kg", []string{`"n/a"`, `"10"`}, nil},
-		{"answer", []string{`"yes"`, `10`}, nil},
-		{"due", []string{`"soon"`, `"2027-02-01T10:00:00Z"`}, nil},
+		{"kg", []string{`"n/a"`, `10`}, nil},
 	} {
 		for j, values := range permutations(c.values) {
 			parent, want := fmt.Sprintf("case%d_%d", i, j), map[string]int{}
@@ -197,6 +199,46 @@ func everyOrderOfArrival(t *testing.T, o openSearchSystem) {
 			o.expectCounts(t, "orders", want)
 		}
 	}
+}
+
+func textTakesEverything(t *testing.T, o openSearchSystem) {
+	h := takeOver(t, o.destination(t, "lenient"), "only")
+	for i, value := range []string{
+		`{"answer":"yes","size":"8","extra":"","due":"On delivery","eta":"","date":"Jun 12 1998"}`,
+		`{"answer":10,"size":10,"extra":"2027-03-01","due":"2027-01-31","eta":"TBD","date":"1999-01-04"}`,
+		`{"answer":"2027-03-01","size":"XL","extra":"12 kg","due":"2027-03-01","eta":"2027-03-01 10:00:00"}`,
+	} {
+		must(t, h.apply(10, put(10, fmt.Sprint(i), value)))
+	}
+	o.expectCounts(t, "lenient", map[string]int{
+		"value.answer:yes": 1, "value.answer:10": 1, "value.size:10": 1, "value.size:xl": 1, "value.size:[1 TO 2]": 1,
+		"value.extra:kg": 1, "value.extra.keyword:>=2027-02-01": 1, "value.date:1998": 1,
+		"value.due:delivery": 1, "value.due:2027-03-01": 1, "value.due:[2027-02-01 TO 2027-12-31]": 1,
+		"value.eta:tbd": 1, "value.eta:[2027-02-01 TO 2027-12-31]": 1, `value.eta.keyword:""`: 1,
+	})
+}
+
+// OpenSearch passes over what it cannot read in these fields, so the sink must let through only what it can.
+func spellingsOfDates(t *testing.T, o openSearchSystem) {
+	h := takeOver(t, o.destination(t, "spellings"), "only")
+	sameDay := []string{`"2027-01-04 10:00:00"`, `"2027-01-04"`, `"20270104"`, `20270104`, `1799056800000`, `"1799056800000"`, `1799056800000.5`, `"2027/01/04"`, `"2027/01/04 10:00:00"`, `"2027-01-04T10"`}
+	for _, clock := range []string{"10:00", "10:00:00", "10:00:00.5", "10:00:00,123", "10:00:00.12345", "10:00:00.123456789"} {
+		for _, zone := range []string{"", "Z", "+01", "-0130", "+01:00", " +0100", "UTC", " UTC", " GMT", " +0000 UTC", "Europe/Paris"} {
+			sameDay = append(sameDay, `"2027-01-04T`+clock+zone+`"`, `"2027-01-04 `+clock+zone+`"`)
+		}
+	}
+	want := map[string]int{"*:*": len(sameDay) + 2, "value.x:>0001-01-01": len(sameDay), `value.x.keyword:"2027-01-04 10:00"`: 1}
+	var changes []client.Change
+	for i, date := range sameDay {
+		changes = append(changes, put(10, fmt.Sprint(i), `{"x":`+date+`}`))
+		want[fmt.Sprintf("key:%d AND value.x:2027-01-04 AND value.x.keyword:%s", i, date)] = 1
+	}
+	must(t, h.apply(10, append(changes, put(10, "empty", `{"x":""}`), put(10, "zeros", `{"x":"0000-00-00 00:00:00"}`))...))
+	h.setAside = true
+	for _, other := range []string{`1799056800`, `"1799056800"`, `1799056800.5`, `1799056800000000`, `"20271304"`, `"2027-02-30"`, `"soon"`, `false`} {
+		must(t, h.apply(20, put(20, other, `{"x":`+other+`}`)))
+	}
+	o.expectCounts(t, "spellings", want)
 }
 
 // A proxy does what the pipeline's processors would, since this OpenSearch has none.
@@ -266,7 +308,7 @@ func guessedNumbers(t *testing.T, o openSearchSystem) {
 		must(t, err, o.call("PUT", index+"/_doc/"+id, body, nil))
 	}
 
-	loadAsBefore("sound", `{"price":12,"total":0.5}`, `{"price":13.0,"total":19.99}`)
+	loadAsBefore("sound", `{"price":12,"total":0.5,"due":"","size":"8"}`, `{"price":13.0,"total":19.99,"due":"2027-01-04","size":10}`)
 	run("sound").expectExit(t, 0, "")
 	must(t, l.commit(t.Context(), map[string]string{"sound/2": `{"price":14,"miles":1}`}), l.commit(t.Context(), map[string]string{"sound/3": `{"miles":1.5}`}))
 	run("sound").expectExit(t, 0, "")

@@ -264,6 +264,8 @@ func TestOpenSearch(t *testing.T) {
 		"FirstLargeIntegerOfAFieldIsNeverRounded":           firstLargeIntegers,
 		"LargeIDFollowsASmallOne":                           largeIDAfterASmallOne,
 		"NoAnswerDependsOnTheOrderOfArrival":                everyOrderOfArrival,
+		"FieldOfTextTakesEveryValue":                        textTakesEverything,
+		"DateIsFoundOrRefusedInEverySpelling":               spellingsOfDates,
 		"APipelineCanTurnWordsIntoANumber":                  convertingPipeline,
 		"NumbersInQuotesAreComparedAsNumbers":               numbersInQuotes,
 		"PartsOfAnAddressTakeWordsAndNumbers":               addresses,

@@ -80,4 +80,37 @@ Reading the code showed a third. The sink mapped a price of `"$10.50"` as text b
 Four ordinary sets stop the new build and not the old: a date after `""`, a date after words, `"12 kg"` as a weight after `""`, and a bare `10` as a `rate` after `"8"`. All but the weight also stop an upgrade.
 An empty string says nothing of a field's kind, but OpenSearch makes a field for it, and to leave it out would change the document. So those remain refusals, each with its `PUT`.
 
+## Text takes everything
+
+Those refusals broke programs that had worked, and protected little: a field that refused a bare `10` after `"8"` still took `"10"`, and compared it by its spelling.
+So the marks on text are gone, with the list of postal names that excused some fields from them, and an upgrade no longer stops at a field of text. Only a quantity that began with words keeps its mark.
+
+Dates went the other way, since one type can hold all their spellings. We sent each pair through three builds, into OpenSearch 2.19, and searched with a range, or for the word:
+
+| Field | First, second | ee6a5eae | Before | Now |
+|---|---|---|---|---|
+| `x` | `"2027-01-01 10:00:00"`, `"2027-03-01 10:00:00"` | Misses | Misses | Finds |
+| `x` | `"2027-01-01"`, `"20270104"` | Misses | Misses | Finds |
+| `x` | `"2027-01-01"`, `""` | Stops | Stops | Finds |
+| `x` | `"2027-01-01"`, `1799056800` | Misses | Misses | Stops |
+| `x` | `"2027-01-01 10:00:00"`, `"never"` | Finds | Finds | Stops |
+| `due` | `""` or `"soon"`, `"2027-03-01"` | Misses | Stops | Finds |
+| `x` | `""`, `"2027-03-01"` | Text | Stops | Text |
+| `pallets` | `"8"` or `""`, `10` | Text | Stops | Text |
+| `pallets` | `"8"`, `"10"` | Text | Text | Text |
+| `rate`, which has joined the quantities | `"8"`, `10` | Text | Stops | Finds |
+| `weight` | `""`, `"12 kg"` | Finds | Stops | Stops |
+
+*Text* means that the document is taken, and that a range which was meant for numbers or dates does not find it. Each index that ee6a5eae had loaded went on under the new build, with the same answers.
+
+We reasoned about these options, and did not run them:
+
+| Option | Why not |
+|---|---|
+| Delete the quantities too, so that every string but a date is text | It is the simplest rule, and takes `"12 kg"` after `""`. But `amount:>20` would miss `"100.25"` again, which is far more common, and silent |
+| Make no field for `""`, by `dynamic: false` | The user's dynamic templates would no longer apply, and `note.keyword:""` would miss the early documents |
+| Make a field of dates of a time that begins with `""` | A later `"10:30"` or `"TBD"` would stop the sink. A keyword takes them, and ISO dates sort rightly as text |
+| Keep dates whole in all text, with the `classic` analyzer | It drops words such as `no`, and does not find `123` in `AB-123`. So only a time that begins with words has it |
+| Read both seconds and milliseconds | OpenSearch takes the first format that parses, and either parses every number |
+
 **Tests.** The stories in `integration/opensearch_mapping_test.go`.

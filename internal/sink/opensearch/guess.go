@@ -6,10 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // This file chooses the type of a new field of a value, from the field's name and the kind of its first content.
@@ -17,32 +15,30 @@ import (
 
 // These match a field's path, both here and in OpenSearch's dynamic templates.
 const (
-	// A code is a label that is no quantity even if it is all digits. Writers put it in quotes or not, and some have letters.
-	codeNames = `zip|(zip|post|postal)[_ -]?code|postal|plz|(house|street|building)[_ -]?(number|num|no|nr)|house|apartment|apt|suite|phone|fax|mobile|phone[_ -]?number|sku|isbn`
 	// A label is text even if it looks like a date or a number, as a title or a postal code may.
 	labelPaths = `(?i:value\..*(note|comment|remark|description|summary|title|subject|message|body|content|text|name|label|tag|status|` +
-		`code|version|address|street|room|model|account|number|` + codeNames + `)s?)`
+		`code|version|address|street|room|model|account|number|zip|postal|plz|(house|street|building)[_ -]?(num|no|nr)|house|apartment|apt|suite|phone|fax|mobile|sku|isbn)s?)`
 	// An id has no fraction, and may need all 64 bits.
 	idPaths = `value.*([._-](?i:id|key|ref|parent|hash|seq|sequence|offset|nanos|ns)|[a-z0-9](Id|ID|Key|Ref|Hash|Seq|Nanos))s?`
 	// A quantity is a number even if it is in quotes. Its name ends with one of these words, and is not that of a label or an id.
 	quantityWords = `amount|amt|price|cost|total|subtotal|sum|balance|fee|fare|tax|discount|salary|revenue|profit|budget|cent|usd|eur|gbp|` +
-		`n|count|quantity|qty|score|percent|percentage|pct|ratio|average|avg|age|population|mag|magnitude|temp|temperature|` +
+		`n|count|quantity|qty|score|percent|percentage|pct|ratio|rate|average|avg|age|population|mag|magnitude|temp|temperature|` +
 		`weight|mass|kg|lb|gram|ton|tonne|distance|mile|mileage|km|cm|mm|length|width|height|depth|volume|liter|litre|gallon|kwh|speed|mph|` +
 		`duration|latency|minutes|seconds|ms|lat|latitude|lon|lng|longitude|altitude|elevation`
+	// A time may get dates, even if it begins with "" or words. This matches a path in snake_case.
+	timePaths = `(?i)[^a-z](at|[a-z]+ed[_ -]on|date|datetime|time|timestamp|ts|day|when|due|eta|etd|deadline|since|until|expiry|expires|birthday|birthdate|dob|` +
+		`created|updated|modified|deleted|closed|completed|shipped|delivered|paid|seen)$`
 )
 
 var (
 	isLabel = regexp.MustCompile("^" + labelPaths + "$").MatchString
-	isCode  = regexp.MustCompile(`^(?i:value\..*(` + codeNames + `)s?)$`).MatchString
 	isID    = regexp.MustCompile("^" + idPaths + "$").MatchString
 
 	wordStart       = regexp.MustCompile(`([a-z])([A-Z])`)
 	hasQuantityWord = regexp.MustCompile(quantityPaths("_")).MatchString
 	spellsNumber    = regexp.MustCompile(`^\s*[+-]?([0-9]{1,80}\.?[0-9]{0,80}|\.[0-9]{1,80})([eE][+-]?[0-9]{1,2})?\s*$`).MatchString
-	// These are the dates that OpenSearch detects, but for a month of a distant year, which is more likely the number of a part.
-	isISODate     = regexp.MustCompile(`^(19|20)\d\d-\d\d$|^\d{4}-\d\d-\d\d(T([01]\d|2[0-3])(:[0-5]\d(:[0-5]\d([.,]\d{1,9})?)?(Z|UTC|GMT|[A-Z][a-z]+/[A-Za-z_/]+|[+-](0\d|1[0-4])(:?[0-5]\d)?)?)?)?$`).MatchString
-	isSlashedDate = regexp.MustCompile(`^\d{4}/\d\d/\d\d( ([01]\d|2[0-3]):[0-5]\d:[0-5]\d)?$`).MatchString
-	hasBlankName  = regexp.MustCompile(`\.\s*(\.|$)`).MatchString
+	hasTimeWord     = regexp.MustCompile(timePaths).MatchString
+	hasBlankName    = regexp.MustCompile(`\.\s*(\.|$)`).MatchString
 )
 
 // quantityPaths takes a pattern for the place in camelCase where a word begins.
@@ -52,18 +48,10 @@ func quantityPaths(hump string) string {
 }
 
 func isQuantity(path string) bool {
-	return hasQuantityWord(wordStart.ReplaceAllString(path, "${1}_$2")) && !isLabel(path) && !isID(path)
+	return hasQuantityWord(snakeCase(path)) && !isLabel(path) && !isID(path)
 }
 
-// isDate reports whether this string would make a field of dates, if it were the first at its path.
-func (m mapping) isDate(path, text string) bool {
-	if len(text) < len("2006-01") || text[4] != '-' && text[4] != '/' || !isISODate(text) && !isSlashedDate(text) {
-		return false
-	}
-	end := min(len(text), len(time.DateOnly))
-	_, err := time.Parse(time.DateOnly[:end], strings.ReplaceAll(text[:end], "/", "-"))
-	return err == nil && (m.DetectsDates == nil || *m.DetectsDates) && m.DateFormats == nil && !isLabel(path) && !isID(path)
-}
+func snakeCase(path string) string { return wordStart.ReplaceAllString(path, "${1}_$2") }
 
 // fieldForNumber returns the definition of a new field whose first content is this bare number, or nil if the user's mapping decides.
 func (m mapping) fieldForNumber(path, number string) object {
@@ -86,12 +74,10 @@ func (m mapping) fieldForString(path, text string) object {
 	switch {
 	case isNumber && m.DetectsNumbers:
 		return m.fieldForNumber(path, text)
-	case isDate && m.userMaps(path, "date"):
+	case isDate && m.userMaps(path, detectedKind(text)):
 		return nil
-	case isDate && isISODate(text):
-		return object{"type": "date"}
 	case isDate:
-		return object{"type": "date", "format": "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"}
+		return fieldForDate(text)
 	case m.userMaps(path, "string"), m.DateFormats != nil:
 		return nil
 	case isQuantity(path):
@@ -101,10 +87,10 @@ func (m mapping) fieldForString(path, text string) object {
 		definition := marked("text")
 		definition["type"] = "double" // It keeps the keyword that every other field of strings has.
 		return definition
-	case isCode(path), !isNumber && (isLabel(path) || isID(path)):
-		return fieldMapping(tables.Type{Kind: tables.TextKind})
+	case hasTimeWord(snakeCase(path)) && m.detectsDates(path) && !strings.ContainsAny(text, "123456789"):
+		return fieldAwaitingDates(text)
 	}
-	return marked("text")
+	return textField()
 }
 
 // newFields returns a definition for each field that a change would create.
@@ -117,13 +103,13 @@ func (w *writer) newFields(c client.Change) map[string]object {
 		}
 		if quoted {
 			fields[path] = m.fieldForString(path, text)
-		} else {
+		} else if !isBoolean(text) {
 			fields[path] = m.fieldForNumber(path, text)
 		}
 	})
 	maps.DeleteFunc(fields, func(path string, definition object) bool {
 		// A pipeline may turn a string into something else, so there the dynamic templates make the fields of text.
-		return definition == nil || definition["type"] == "text" && w.indexes[t.Name].hasPipeline
+		return definition == nil || (definition["type"] == "text" || definition["type"] == "keyword") && w.indexes[t.Name].hasPipeline
 	})
 	return fields
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// A field has one type for good. Left to itself, OpenSearch makes a long of 12, which cuts the fraction off a later 12.75, and text
-// of "9", which sorts after a later 10. So the sink chooses the type of each field that the user has chosen none for, and marks it.
-// It refuses a value that a search of such a field could miss. See journal/opensearch-mapping.md.
+// A field has one type for good. Left to itself, OpenSearch makes a long of 12, which cuts the fraction off a later 12.75.
+// So the sink chooses the type of each field that the user has chosen none for. Text takes every value, and compares it as text.
+// The sink marks the other fields, and refuses a value that a search of one could miss. See journal/opensearch-mapping.md.
 
 // exactMark is that mark. It is in the field's "meta", where a user can take it off.
 var exactMark = map[string]string{"rangefeed": "exact"}
@@ -25,11 +25,13 @@ var exactMark = map[string]string{"rangefeed": "exact"}
 // wordsMark is the mark of a quantity that began with words. It is text, and so takes no number, even in quotes.
 var wordsMark = map[string]string{"rangefeed": "exact", "takes": "words"}
 
+func textField() object { return fieldMapping(tables.Type{Kind: tables.TextKind}) }
+
 // marked returns the definition of a marked field.
 func marked(kind string) object {
 	definition := object{"type": kind}
 	if kind == "text" {
-		definition = fieldMapping(tables.Type{Kind: tables.TextKind})
+		definition = textField()
 	}
 	definition["meta"] = exactMark
 	return definition
@@ -53,12 +55,11 @@ var ownTemplates = []object{
 	{ownTemplatePrefix + "prose": labelTemplate("date")},
 	{ownTemplatePrefix + "labels": labelTemplate("string")},
 	{ownTemplatePrefix + "quantities": object{"match_pattern": "regex", "path_match": "value" + quantityPaths(`(?-i:(?<=[a-z])(?=[A-Z]))`), "match_mapping_type": "string", "mapping": markedAsWords()}},
-	{ownTemplatePrefix + "strings": object{"path_match": "value*", "match_mapping_type": "string", "mapping": marked("text")}},
 }
 
 // labelTemplate makes text without a mark of a label or an id, so that it takes words, dates and numbers alike.
 func labelTemplate(kind string) object {
-	return object{"match_pattern": "regex", "path_match": labelPaths + "|" + idPaths, "match_mapping_type": kind, "mapping": fieldMapping(tables.Type{Kind: tables.TextKind})}
+	return object{"match_pattern": "regex", "path_match": labelPaths + "|" + idPaths, "match_mapping_type": kind, "mapping": textField()}
 }
 
 // A mapping is an index's.
@@ -77,7 +78,7 @@ type mapping struct {
 
 	// inValue has "value" and each field below it, by its path.
 	inValue map[string]field
-	// hasNarrow says that a marked field is a long, a float or text, as earlier releases let OpenSearch make them.
+	// hasNarrow says that a marked field is a long or a float, as earlier releases let OpenSearch make them.
 	hasNarrow bool
 }
 
@@ -95,7 +96,7 @@ type field struct {
 
 func (f field) isMarked() bool { return f.Meta["rangefeed"] == exactMark["rangefeed"] }
 
-func (f field) isNarrow() bool { return f.Type == "long" || f.Type == "float" || f.Type == "text" }
+func (f field) isNarrow() bool { return f.Type == "long" || f.Type == "float" }
 
 // isIndexedObject reports whether OpenSearch looks at the fields inside this one.
 func (f field) isIndexedObject() bool {
@@ -120,9 +121,7 @@ func (m *mapping) add(path string, definition json.RawMessage) error {
 	f := field{definition: definition}
 	var settings map[string]json.RawMessage
 	err := errors.Join(json.Unmarshal(definition, &f), json.Unmarshal(definition, &settings))
-	if f.isBare = len(settings) == 1; f.Type == "text" {
-		f.isBare = len(settings) == 2 && string(settings["fields"]) == `{"keyword":{"type":"keyword","ignore_above":256}}`
-	}
+	f.isBare = len(settings) == 1
 	m.inValue[path], m.hasNarrow = f, m.hasNarrow || f.isMarked() && f.isNarrow()
 	for name, inner := range f.Properties {
 		err = errors.Join(err, m.add(path+"."+name, inner))
@@ -208,7 +207,7 @@ func (d *Destination) mapValues(ctx context.Context, t *tables.Table, state inde
 	guessed := map[string]object{}
 	written := slices.ContainsFunc(state.shards, func(s shard) bool { return s.last >= 0 })
 	for path, f := range m.inValue {
-		if written && f.isBare && f.isNarrow() && (f.Type != "text" || !isLabel(path) && !isID(path)) {
+		if written && f.isBare && f.isNarrow() {
 			guessed[path] = marked(f.Type)
 		}
 	}

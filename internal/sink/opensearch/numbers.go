@@ -20,7 +20,7 @@ import (
 // A double tells apart all whole numbers up to maxExactInteger.
 const maxExactInteger = 1 << 53
 
-// eachScalar visits the numbers and strings of a value that OpenSearch would index as JSON, with their fields' paths.
+// eachScalar visits the numbers, strings and booleans of a value that OpenSearch would index as JSON, with their fields' paths.
 func eachScalar(t *tables.Table, value []byte, visit func(path, text string, quoted bool)) {
 	if !isIndexedAsJSON(t.Value, value) || isTooDeep(value) {
 		return
@@ -40,12 +40,14 @@ func eachScalar(t *tables.Table, value []byte, visit func(path, text string, quo
 				walk(inner)
 			}
 			_, _ = d.ReadToken()
-		case '"', '0':
+		case '"', '0', 't', 'f':
 			visit(path, token.String(), kind == '"')
 		}
 	}
 	walk("value")
 }
+
+func isBoolean(text string) bool { return text == "true" || text == "false" }
 
 // rounds reports whether a search of the field would take a number for another. A double is allowed to
 // round what has a fraction or an exponent, as every reader of JSON does, but not a whole number, which may be an id.
@@ -67,27 +69,27 @@ func (f field) rounds(number string) bool {
 	return exact != "" && exact != tables.Shortest(indexed)
 }
 
-// holds reports whether searches of a field compare a number or a string rightly. Text would compare a number or a date by its spelling.
-// OpenSearch itself refuses words in a field of numbers or dates.
-func (m mapping) holds(path, text string, quoted bool) bool {
-	f := m.inValue[path]
-	if f.Type != "text" {
-		return !f.rounds(text)
+// holds reports whether searches of a marked field compare a value rightly. OpenSearch itself refuses words in a field of numbers.
+func (f field) holds(text string) bool {
+	switch f.Type {
+	case "date":
+		return fitsDates(text)
+	case "text":
+		return f.Meta["takes"] != wordsMark["takes"] || !spellsNumber(text)
 	}
-	isNumber := !quoted || f.Meta["takes"] == wordsMark["takes"] && spellsNumber(text)
-	return !isNumber && !m.isDate(path, text)
+	return isBoolean(text) || !f.rounds(text)
 }
 
-// findRounded adds to rounded an example for each marked field that cannot hold a number of this change.
+// findRounded adds to rounded an example for each marked field that cannot hold a value of this change.
 func (m mapping) findRounded(t *tables.Table, c client.Change, rounded map[string]string) {
-	eachScalar(t, c.Value, func(path, number string, quoted bool) {
-		if f := m.inValue[path]; f.isMarked() && rounded[path] == "" && !m.holds(path, number, quoted) {
-			rounded[path] = fmt.Sprintf("%s is a %s, which cannot hold the %.40s of key %q", path, f.Type, number, c.Key)
+	eachScalar(t, c.Value, func(path, text string, _ bool) {
+		if f := m.inValue[path]; f.isMarked() && rounded[path] == "" && !f.holds(text) {
+			rounded[path] = fmt.Sprintf("%s is a %s, which cannot hold the %.40s of key %q", path, f.Type, text, c.Key)
 		}
 	})
 }
 
-// checkExact returns an error if a marked field cannot hold a number of this change.
+// checkExact returns an error if a marked field cannot hold a value of this change.
 func (m mapping) checkExact(t *tables.Table, c client.Change) error {
 	rounded := map[string]string{}
 	m.findRounded(t, c, rounded)
@@ -99,15 +101,26 @@ func (m mapping) roundingError(t *tables.Table, rounded map[string]string) error
 	if len(rounded) == 0 {
 		return nil
 	}
-	unmarked := map[string]object{}
-	for path := range rounded {
-		unmarked[path] = marked(m.inValue[path].Type)
-		delete(unmarked[path], "meta")
+	unmarked, costs := map[string]object{}, []string{}
+	for _, path := range slices.Sorted(maps.Keys(rounded)) {
+		f, definition := m.inValue[path], object{}
+		_ = json.Unmarshal(f.definition, &definition) // It has been read before.
+		delete(definition, "meta")
+		unmarked[path] = definition
+		switch f.Type {
+		case "date":
+			definition["fields"] = object{"text": object{"type": "text"}}
+			costs = append(costs, fmt.Sprintf("%s reads numbers as milliseconds and passes over words (search them as %[1]s.text)", path))
+		case "text":
+			costs = append(costs, path+" compares numbers by their spelling")
+		default:
+			costs = append(costs, path+" rounds numbers")
+		}
 	}
 	update, _ := json.Marshal(m.define(unmarked))
 	return fmt.Errorf("searches of the index %s would be wrong, since %s; load a new index under another --name, with an index template that gives each such field "+
-		"the type that you search it by, or accept that its numbers are rounded, or that text compares numbers and dates by their spelling, with PUT %s/_mapping %s",
-		t.Index, strings.Join(slices.Sorted(maps.Values(rounded)), ", and "), storage(t), update)
+		"the type that you search it by, or accept that %s, with PUT %s/_mapping %s", t.Index, strings.Join(slices.Sorted(maps.Values(rounded)), ", and "),
+		strings.Join(costs, " and "), storage(t), bytes.ReplaceAll(update, []byte("'"), []byte(`\u0027`))) // Users paste it between a shell's quotes.
 }
 
 // checkStoredNumbers refuses an index in which an earlier release has had numbers of this partition rounded.
