@@ -48,22 +48,24 @@ func (n *testNode) loseHold() {
 	})
 }
 
-// logWithout stops the only other node that runs, and has n log an entry. For that n must still lead, which it
-// does for one election timeout. If the other takes longer to stop, it is started and stopped again.
+// logWithout stops the only other node that runs, and has n log an entry that the other lacks. The other falls silent
+// early in its stop, and n leads for only one election timeout from then. So n proposes all through that stop.
 func (n *testNode) logWithout(other *testNode) {
-	for ctx := bounded(n.t); ; startAll(other) {
-		n.takeLead()
-		s := n.member.Load().Server
-		other.stop()
-		proposing, cancel := context.WithTimeout(ctx, time.Second)
-		err := s.Process(proposing, &raftpb.Message{
+	n.takeLead()
+	s := n.member.Load().Server
+	propose := func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second) // Once n has stepped down, this waits for a leader.
+		defer cancel()
+		_ = s.Process(ctx, &raftpb.Message{
 			Type: raftpb.MsgProp.Enum(), From: new(uint64(s.MemberID())), To: new(uint64(s.MemberID())), Entries: []*raftpb.Entry{{}},
 		})
-		if cancel(); err == nil {
-			return
-		}
-		check(n.t, ctx.Err())
 	}
+	stopping, stopped := context.WithCancel(n.t.Context())
+	go func() { other.stop(); stopped() }()
+	for sleep.For(stopping, heartbeatMillis*time.Millisecond) {
+		propose(stopping)
+	}
+	propose(n.t.Context())
 }
 
 func TestANodeThatLagsDoesNotCopyDamageAndOutvoteTheSoundOne(t *testing.T) {
