@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -53,6 +54,12 @@ func (r *roll) pass(b Batch) {
 func Swept(resume string, lastRow, key []byte) bool {
 	m := pb.ParseResume(resume)
 	return m != nil && !m.Unswept(lastRow).Contains(key)
+}
+
+// SweptThrough is Swept for a key together with all those below it.
+func SweptThrough(resume string, lastRow, key []byte) bool {
+	m := pb.ParseResume(resume)
+	return m != nil && m.Unswept(lastRow).Intersect(span.Span{End: span.Key(key).End}).Empty()
 }
 
 // A Pace works out a rolling snapshot's rate and the time that it has left. The zero value is ready for use.

@@ -82,7 +82,7 @@ type Progress struct {
 	// Excused is an acknowledgement that lay above the checkpoint, though the destination had lost nothing. See checkAcknowledged.
 	Excused client.Timestamp `json:"excused,omitempty"`
 	// Loading means that there are Loads to do, in their order. The first is in as far as LoadPlace.
-	// One that an earlier release began is read in key order, and is in as far as LoadedThrough, inclusive.
+	// All its keys up to LoadedThrough, inclusive, are in. One that an earlier release began is read in key order, and has only that.
 	Loading       bool       `json:"loading,omitempty"`
 	Loads         []Load     `json:"loads,omitempty"`
 	LoadPlace     *LoadPlace `json:"load_place,omitempty"`

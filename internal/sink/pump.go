@@ -158,6 +158,7 @@ func (c *cutter) wroteRows(b client.Batch, rows []client.Change) {
 	case c.place != nil:
 		if c.place.pass(b, rows); len(rows) > 0 || b.Checkpoint != nil || b.Progress != nil && p.LoadBegun() {
 			c.atCut, p.LoadPlace = true, new(*c.place)
+			p.noteLoadedThrough()
 			c.noteHistory(c.place.From, c.place.History)
 		}
 	case len(rows) > 0:

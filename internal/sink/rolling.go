@@ -54,6 +54,16 @@ func (at *LoadPlace) pass(b client.Batch, rows []client.Change) {
 	}
 }
 
+// noteLoadedThrough follows a move of LoadPlace. A row counts once all lower keys have been loaded too.
+func (p *Progress) noteLoadedThrough() {
+	if at := p.LoadPlace; bytes.Compare(at.After, p.LoadedThrough) > 0 && client.SweptThrough(at.Resume, at.After, at.After) {
+		p.LoadedThrough = at.After
+	}
+}
+
+// loadsInKeyOrder reports whether an earlier release began the first load.
+func (p Progress) loadsInKeyOrder() bool { return p.LoadPlace == nil && p.LoadedThrough != nil }
+
 // LoadBegun reports whether the first load would go on from its middle.
 func (p Progress) LoadBegun() bool { return p.LoadPlace != nil || p.LoadedThrough != nil }
 
@@ -83,7 +93,7 @@ func (p Progress) withRequirements() Progress {
 // mayRoll reports whether the checkpoint may move during p's first load. It must stay for a load that is to follow,
 // whose rows are as of then. So it must for rows that are sent again or whose discards are repeated, which destinations match by it.
 func (j *job) mayRoll(p Progress) bool {
-	return len(p.Loads) == 1 && !p.Resending() && p.LoadedThrough == nil && j.cfg.DiscardsRepeated == nil &&
+	return len(p.Loads) == 1 && !p.Resending() && !p.loadsInKeyOrder() && j.cfg.DiscardsRepeated == nil &&
 		!slices.ContainsFunc(p.Readded, p.Unanswered)
 }
 
@@ -92,7 +102,7 @@ func (j *job) loadOptions(p Progress) client.Options {
 	o := j.changeOptions(p)
 	o.Keys = j.cfg.KeysOf(func(table string) bool { return slices.Contains(p.Loads[0].Tables, table) })
 	o.Snapshot, o.Before, o.Order = true, false, client.CommitOrder
-	if p.LoadedThrough != nil {
+	if p.loadsInKeyOrder() {
 		o.Until, o.SnapshotAfter = o.From, p.LoadedThrough
 		return o
 	}

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A long load has rollingRows rows. Its feed's checkpoint moves on by a minute after each, and that row's key changes then.
@@ -87,6 +89,25 @@ func TestLoadShowsItsRowsRateAndTimeLeft(t *testing.T) {
 			t.Errorf("it reported %+v, and logged\n%s", f.reports, &log)
 		}
 	})
+}
+
+func TestLoadedThroughPassesNoKeyThatIsStillToCome(t *testing.T) {
+	bounds := func(letters string) [][]byte { return bytes.Split([]byte(letters), nil) }
+	cut := &cutter{loads: true, place: &LoadPlace{}, next: Progress{Loading: true, Loads: []Load{{}}}}
+	for _, step := range []struct{ left, next, row, want string }{
+		{"az", "mp", "n", ""},
+		{"ampz", "ae", "c", "c"},
+		{"empz", "pt", "q", "c"},
+		{"emtz", "", "g", "c"}, // The row that a change has replaced.
+		{"emtz", "emtw", "u", "u"},
+	} {
+		resume := &pb.FeedResume{Left: bounds(step.left), Next: bounds(step.next)}
+		cut.wrote(client.Batch{Progress: &client.Progress{Resume: resume.Text()}}, nil)
+		cut.wrote(client.Batch{}, []client.Change{{Key: []byte(step.row), Row: true}})
+		if got := cut.next; string(got.LoadedThrough) != step.want || got.loadsInKeyOrder() {
+			t.Fatalf("after %+v, the load is in through %q, and its place is %+v", step, got.LoadedThrough, got.LoadPlace)
+		}
+	}
 }
 
 func TestLoadThatTheEarlierReleaseBeganFinishesInKeyOrder(t *testing.T) {
