@@ -76,6 +76,15 @@ A promotion that is forced after the answer is like any other forced promotion: 
 - **Writers waited for their whole patience** before they said that the cluster was demoted. The Go client now fails at once, and keeps one request under way to notice an undoing.
   Its first form relied on the refused request for that. A late refusal from one control node, after another had granted that request, then stopped the writer for good.
 
+## Switching back and forth under faults
+
+Two clusters of three stores changed places eleven times, eight of them with three control nodes each, while writers tried both. Each round also undid a demotion.
+Every command was sent kills at random moments and run again, and nodes of both clusters were killed or wiped meanwhile. The data was a few megabytes.
+Every acknowledged commit was in the rows and, once, in a feed that resumed across all switchovers. No cluster committed beyond its final timestamp.
+
+`sink backup` had once been seen to stall. It went on after each of 66 further kills, pauses and undone demotions, and had written two segments within 5.4 s.
+The tests' harness killed every command after three minutes, background ones too, which in a slow run would look like a stall. It no longer does, but we do not know that this was the cause.
+
 ## Not done
 
 Billing could wait for the standby before it closes a period, so that a forced promotion never leaves a ledger ahead of the cluster.

@@ -27,7 +27,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
-// stepTimeout bounds each command and each wait.
+// stepTimeout bounds each wait.
 const stepTimeout = 3 * time.Minute
 
 func must(t testing.TB, errs ...error) {
@@ -80,7 +80,7 @@ type command struct {
 }
 
 func (s *site) begin(args ...string) *command {
-	ctx, cancel := context.WithTimeout(s.t.Context(), stepTimeout)
+	ctx, cancel := context.WithCancel(s.t.Context())
 	c := &command{Cmd: exec.CommandContext(ctx, clustertest.Binary(s.t), args...), t: s.t, log: filepath.Join(s.t.TempDir(), "log")}
 	log, err := os.Create(c.log)
 	must(s.t, err)
@@ -95,6 +95,12 @@ func (s *site) begin(args ...string) *command {
 		}
 	})
 	return c
+}
+
+// Wait kills a command that does not end in time. One that nobody waits for, such as a log's sink, lasts as long as its test.
+func (c *command) Wait() error {
+	defer time.AfterFunc(stepTimeout, func() { _ = c.Process.Kill() }).Stop()
+	return c.Cmd.Wait()
 }
 
 func (c *command) stderr() string {
