@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -73,8 +74,19 @@ func testNewCluster(s site) {
 	}
 }
 
+// signsOfStalls counts the stores' elections and hand-overs, and all nodes' warnings.
+func (s site) signsOfStalls() (signs float64) {
+	for _, n := range s.Stores {
+		signs += s.gauge(n.Listen, "rangefeed_store_elections_total") + s.gauge(n.Listen, "rangefeed_store_handovers_total")
+	}
+	for _, n := range s.Nodes() {
+		signs += float64(strings.Count(string(must(os.ReadFile(n.Log))), "level=WARN"))
+	}
+	return signs
+}
+
 func testRanges(s site) {
-	live := s.feed("")
+	live, calm := s.feed(""), s.signsOfStalls()
 	var want []event
 	write := func() { want = append(want, s.commit("a", "1", "m", "1", "n", "1", "z", "1")...) }
 	write()
@@ -119,12 +131,23 @@ func testRanges(s site) {
 		keys = append(keys, fmt.Sprintf("n%02d", i))
 	}
 	list, _ := json.Marshal(keys)
-	s.call(s.control, `POST /v1/ranges/split {"keys":%s,"scatter":true}`, list).is(200)
-	st := s.status()
-	for _, store := range st.Stores {
-		if store.Leaders < 5 || store.Replicas < 20 || st.Ranges != 63 || st.Leaderless+st.UnderReplicated != 0 {
-			s.Fatalf("after scattering: %+v", st)
+	scatter := func() (even bool) {
+		s.call(s.control, `POST /v1/ranges/split {"keys":%s,"scatter":true}`, list).is(200)
+		st := s.status()
+		for _, store := range st.Stores {
+			if store.Leaders < 5 || store.Replicas < 20 || st.Ranges != 63 || st.Leaderless+st.UnderReplicated != 0 {
+				s.Logf("after scattering: %+v", st)
+				return false
+			}
 		}
+		return true
+	}
+	if !scatter() {
+		// A store that stalls loses its leaders, and is given none for a while. Nothing else is an excuse.
+		if s.signsOfStalls() == calm {
+			s.Fatal("the scatter was uneven, though no node has stalled")
+		}
+		s.eventually("a scatter is even", scatter)
 	}
 	s.eventually("the scattered ranges are ready", func() bool { return s.status().Ready }) // A replica may be behind for a moment.
 	write()
