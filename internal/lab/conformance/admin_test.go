@@ -74,11 +74,17 @@ func testNewCluster(s site) {
 	}
 }
 
-// signsOfStalls counts the stores' elections and hand-overs, and all nodes' warnings.
-func (s site) signsOfStalls() (signs float64) {
+// leaderChanges counts the stores' elections and hand-overs, which nobody has asked for.
+func (s site) leaderChanges() (changes float64) {
 	for _, n := range s.Stores {
-		signs += s.gauge(n.Listen, "rangefeed_store_elections_total") + s.gauge(n.Listen, "rangefeed_store_handovers_total")
+		changes += s.gauge(n.Listen, "rangefeed_store_elections_total") + s.gauge(n.Listen, "rangefeed_store_handovers_total")
 	}
+	return changes
+}
+
+// signsOfStalls counts those, and all nodes' warnings.
+func (s site) signsOfStalls() float64 {
+	signs := s.leaderChanges()
 	for _, n := range s.Nodes() {
 		signs += float64(strings.Count(string(must(os.ReadFile(n.Log))), "level=WARN"))
 	}

@@ -205,9 +205,15 @@ type status struct {
 	}
 }
 
+// status waits out an election among the control nodes, which any stall of the machine can cause.
 func (s site) status() status {
 	s.Helper()
-	return decode[status](s.call(s.control, "GET /v1/status"))
+	var r reply
+	s.eventually("control has a quorum", func() bool {
+		r = s.call(s.control, "GET /v1/status")
+		return r.status != http.StatusServiceUnavailable || !strings.Contains(r.Error.Message, "quorum of control nodes")
+	})
+	return decode[status](r)
 }
 
 // command prepares a verb, which finds the cluster through the environment.

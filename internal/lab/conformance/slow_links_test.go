@@ -38,26 +38,27 @@ func (s site) withinSlowPatience() context.Context {
 	return ctx
 }
 
-// narrow limits a link. The context ends once the link has been busy for slowPatience, which takes two and a half copies of
-// the largest value. It goes by the bytes, since a crowded machine leaves the link idle.
-func (s site) narrow(rig *fault.Rig, from, to []string) context.Context {
-	ctx, cancel := context.WithCancel(s.context())
+// narrow limits a link. The result requires that it has been busy for slowPatience at most, which takes two and a half copies of
+// the largest value. It goes by the bytes, since a crowded machine leaves the link idle. Each new leader needs one copy more.
+func (s site) narrow(rig *fault.Rig, from, to []string) (checkCopies func()) {
 	var carried atomic.Int64
-	rig.Apply(fault.Rule{From: from, To: to, BytesPerSec: narrowBytesPerSec, Carried: func(bytes int) {
-		if carried.Add(int64(bytes)) > int64(slowPatience/time.Second)*narrowBytesPerSec {
-			cancel()
+	before := s.leaderChanges()
+	rig.Apply(fault.Rule{From: from, To: to, BytesPerSec: narrowBytesPerSec, Carried: &carried})
+	return func() {
+		changes := int64(s.leaderChanges() - before)
+		if carried.Load() > int64(slowPatience/time.Second)*narrowBytesPerSec+changes*largestValueBytes {
+			s.Errorf("the narrow link has carried %d bytes, with %d changes of leader", carried.Load(), changes)
 		}
-	}})
-	s.Cleanup(func() { s.Logf("the narrow link has carried %d bytes", carried.Load()) })
-	return ctx
+	}
 }
 
-// readsOneChange requires that the Go client reads the one change between two timestamps before ctx ends.
-func (s site) readsOneChange(ctx context.Context, cfg client.Config, from, until ts) {
+// readsOneChange requires that the Go client reads the one change between two timestamps.
+func (s site) readsOneChange(cfg client.Config, from, until ts) {
 	s.Helper()
 	c, err := client.New(cfg)
 	s.must(err)
 	defer c.Close()
+	ctx := s.context()
 	r, err := c.Read(ctx, client.Options{From: new(client.Timestamp(from)), Until: new(client.Timestamp(until))})
 	s.must(err)
 	defer r.Close()
@@ -91,18 +92,18 @@ func TestALargeValueReachesCaptureOverANarrowLink(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	from := s.now()
 	s.feed("from=%d", from).past(s.now())
-	ctx := s.narrow(rig, namesOf(s.Stores), namesOf(s.Captures))
+	defer s.narrow(rig, namesOf(s.Stores), namesOf(s.Captures))()
 	written := s.commit("doc", strings.Repeat("x", largestValueBytes))
-	s.readsOneChange(ctx, client.Config{Addresses: s.CaptureAddrs()}, from, written[0].TS)
+	s.readsOneChange(client.Config{Addresses: s.CaptureAddrs()}, from, written[0].TS)
 }
 
 func TestALargeValueReachesTheGoReaderOverANarrowLink(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	from := s.now()
 	written := s.commit("doc", strings.Repeat("x", largestValueBytes))
-	ctx := s.narrow(rig, namesOf(s.Captures), outside)
+	defer s.narrow(rig, namesOf(s.Captures), outside)()
 	// A quarter of the default keeps the test short: the silence then doubles to four seconds at most.
-	s.readsOneChange(ctx, client.Config{Addresses: []string{s.Captures[0].Addr()}, Silence: 250 * time.Millisecond}, from, written[0].TS)
+	s.readsOneChange(client.Config{Addresses: []string{s.Captures[0].Addr()}, Silence: 250 * time.Millisecond}, from, written[0].TS)
 }
 
 func TestOurWriterCommitsWithARoundTripOf300Milliseconds(t *testing.T) {
@@ -148,5 +149,6 @@ func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
 
 func TestOurWriterCommitsALargeValueOverANarrowLink(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
-	s.commitsOneValue(s.narrow(rig, outside, namesOf(s.Stores)), largestValueBytes)
+	defer s.narrow(rig, outside, namesOf(s.Stores))()
+	s.commitsOneValue(s.context(), largestValueBytes)
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,8 +30,8 @@ type Rule struct {
 	Cut         bool
 	Delay       time.Duration
 	BytesPerSec int // Zero: no limit.
-	// Carried, if set, is told the size of each piece that has passed under BytesPerSec. Calls may overlap.
-	Carried func(bytes int)
+	// Carried, if set, counts the bytes that have passed under BytesPerSec.
+	Carried *atomic.Int64
 	// Reset ends the connections that the rule held when it is lifted, as if
 	// they had timed out. Otherwise their bytes arrive late.
 	Reset bool
@@ -201,7 +202,7 @@ func (n *Network) pump(ctx context.Context, src, dst net.Conn, dialler, from, to
 			return
 		}
 		if link.Carried != nil {
-			link.Carried(len(c.bytes))
+			link.Carried.Add(int64(len(c.bytes)))
 		}
 	}
 	n.passable(ctx, dialler, from, to)
