@@ -141,7 +141,8 @@ func testRanges(s site) {
 		s.call(s.control, `POST /v1/ranges/split {"keys":%s,"scatter":true}`, list).is(200)
 		st := s.status()
 		for _, store := range st.Stores {
-			if store.Leaders < 5 || store.Replicas < 20 || st.Ranges != 63 || st.Leaderless+st.UnderReplicated != 0 {
+			short := (store.Leaders < 5 || store.Replicas < 20) && store.State != "slow" // At most one is, and that is given nothing.
+			if short || st.Ranges != 63 || st.Leaderless+st.UnderReplicated != 0 {
 				s.Logf("after scattering: %+v", st)
 				return false
 			}
@@ -149,7 +150,7 @@ func testRanges(s site) {
 		return true
 	}
 	if !scatter() {
-		// A store that stalls loses its leaders, and is given none for a while. Nothing else is an excuse.
+		// A store that stalls loses its leaders. Nothing else is an excuse.
 		if s.signsOfStalls() == calm {
 			s.Fatal("the scatter was uneven, though no node has stalled")
 		}

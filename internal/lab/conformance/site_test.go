@@ -194,7 +194,7 @@ type status struct {
 	UnderReplicated    int `json:"under_replicated"`
 	Stores             []struct {
 		ID, Replicas, Leaders int
-		Address, Rack         string
+		Address, Rack, State  string
 		Up                    bool
 	}
 	Captures []struct {
