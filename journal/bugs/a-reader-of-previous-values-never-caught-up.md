@@ -9,4 +9,7 @@ two heartbeats come before that checkpoint, and the client leaves the node. It w
 **Fix.** A joined batch is no larger than 32 KiB, or than all earlier batches of its connection together. So a reader that hangs up keeps at least about half of what it was sent.
 The fix is in the node, so it also helps released clients and readers that users have written. It costs a connection four more round trips to the stores.
 
-**Test.** `TestBatchesGrowOnlyAsFarAsEarlierCheckpointsHaveCovered`.
+The Python client then needed 14 s. But on starved cores, with two shards, even a small batch took over two seconds. A reader with `order=key` then fell 98 s behind, with one checkpoint for each connection.
+So the Python and Java clients now keep their doubled patience until 16 checkpoints or rows have come with no heartbeat among them.
+
+**Tests.** `TestBatchesGrowOnlyAsFarAsEarlierCheckpointsHaveCovered`, and Python's `test_one_checkpoint_at_the_start_of_a_slow_replay_does_not_undo_its_patience`. Java's rule has no test of its own.

@@ -122,6 +122,15 @@ class FeedTest(unittest.TestCase):
         client = self.serve(*([stuck] * n + [END] for n in (2, 4, 8, 8, 8)), [A, checkpoint(12, A), END])
         self.assertEqual(list(client.read().checkpoints()), [checkpoint(12, A)])
 
+    def test_one_checkpoint_at_the_start_of_a_slow_replay_does_not_undo_its_patience(self) -> None:
+        replays = ([checkpoint(ts), *[HEARTBEAT] * 5, checkpoint(20), END] for ts in range(11, 20))
+        self.assertEqual([c.ts for c in self.serve(*replays, [END]).read().checkpoints()], [11, 12, 13, 20])
+
+    def test_after_many_checkpoints_in_a_row_a_stuck_node_is_left_as_soon_as_at_first(self) -> None:
+        healthy = [checkpoint(ts) for ts in range(11, 31)]
+        client = self.serve([HEARTBEAT, HEARTBEAT, END], [*healthy, HEARTBEAT, HEARTBEAT, END], [checkpoint(31), END])
+        self.assertEqual(list(client.read().checkpoints()), [*healthy, checkpoint(31)])
+
     def test_a_lone_address_is_dialled_again_since_it_may_lead_to_another_node(self) -> None:
         client = self.serve([HEARTBEAT, HEARTBEAT, END], [A, checkpoint(12, A), END])
         client._nodes.addresses.pop()

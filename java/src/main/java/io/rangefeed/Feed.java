@@ -119,6 +119,8 @@ public final class Feed implements AutoCloseable {
   }
 
   private static final int HEARTBEATS_BEFORE_LEAVING = 2, MAX_HEARTBEATS_IF_CUT_OFF = 8;
+  /** So many checkpoints or rows, with no heartbeat among them, show that a slow time is over. */
+  private static final int STEADY_ADVANCES = 16;
   private static final long TICKS_BETWEEN_QUIET_ACKS = 5_000L << 18;
 
   private final CaptureNodes nodes;
@@ -131,7 +133,7 @@ public final class Feed implements AutoCloseable {
   private Position position;
 
   private boolean over, failed;
-  private int heartbeats, heartbeatsBorne = HEARTBEATS_BEFORE_LEAVING;
+  private int heartbeats, advances, heartbeatsBorne = HEARTBEATS_BEFORE_LEAVING;
   private long acknowledgedTs, unacknowledgedChanges;
 
   private Feed(CaptureNodes nodes, Map<String, List<String>> query) {
@@ -318,12 +320,16 @@ public final class Feed implements AutoCloseable {
 
   private void advanced() {
     heartbeats = 0;
-    heartbeatsBorne = HEARTBEATS_BEFORE_LEAVING;
+    advances = Math.min(advances + 1, STEADY_ADVANCES);
+    if (advances == STEADY_ADVANCES) { // Even a slow replay begins with a few quick checkpoints.
+      heartbeatsBorne = HEARTBEATS_BEFORE_LEAVING;
+    }
     nodes.advanced();
   }
 
   /** Leaves a node that sends only heartbeats, since it may be cut off from the stores. Each next one gets twice as long, as a long replay needs. */
   private Heartbeat heartbeat(String cause) throws IOException {
+    advances = 0;
     boolean cutOff = "no_quorum".equals(cause) || "broken_link".equals(cause);
     if (++heartbeats >= heartbeatsBorne || cutOff && heartbeats >= MAX_HEARTBEATS_IF_CUT_OFF) {
       heartbeatsBorne = 2 * heartbeats;
