@@ -166,7 +166,8 @@ func refusal(err error) error {
 	if _, ours := errors.AsType[*httpapi.Error](err); ours {
 		return err
 	}
-	if _, why, final := strings.Cut(err.Error(), "tikv aborts txn: "); final { // TiKV's client has no type for this.
+	// TiKV's client has no type for an abort. One for the horizon is no fault of the request, whose next try gets a new timestamp.
+	if _, why, final := strings.Cut(err.Error(), "tikv aborts txn: "); final && !strings.Contains(why, "garbage-collection horizon") {
 		return httpapi.Errorf(http.StatusUnprocessableEntity, "refused", "%s", why)
 	}
 	return httpapi.Unavailable("%v; try again", err)
