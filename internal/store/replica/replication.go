@@ -154,7 +154,7 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 	l.heartbeatAt = rep.clock.Now + heartbeatInterval
 	// News of a write can wait for a frame that goes anyway. Probes see to it that one does.
 	prompt := r.shared < l.lastAdminIndex || l.transferUntil != 0
-	if l.transferUntil != 0 && rep.clock.Now >= l.transferUntil {
+	if l.transferUntil != 0 && rep.transferFailed(l) {
 		r.raft().TransferLeader(r.id) // Gives up.
 		l.transferUntil = 0
 	}
@@ -262,10 +262,17 @@ func (rep *replication) deliver(r *replica, m *raftpb.Message) {
 	rep.peers.Send(&out)
 }
 
+// transferFailed reports whether to give a transfer up. A successor that has been slow gets longer, but not once it has fallen silent.
+func (rep *replication) transferFailed(l *leadership) bool {
+	now := rep.clock.Now
+	return now >= l.transferUntil || now >= l.transferSince+transferTime && rep.peers.Quiet(l.successor)
+}
+
 // transfer hands over to a voter. Requests are parked meanwhile.
 func (rep *replication) transfer(r *replica, to uint64) {
 	r.raft().TransferLeader(to)
 	r.group.steady = false
+	r.leader.successor, r.leader.transferSince = to, rep.clock.Now
 	r.leader.transferUntil = rep.clock.Now + transferTime + rep.peers.Of(to).LongestEcho()
 	// Raft waits until every entry is acknowledged. Frames arrive in order, so sent is enough.
 	if p, last := r.progress(to), r.log.Last(); r.leader.proposed == last && p.State == tracker.StateReplicate && p.Match < last && p.Next > last {
