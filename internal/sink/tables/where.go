@@ -37,7 +37,11 @@ func parseCondition(text string) (*condition, error) {
 	for _, name := range repeatableFunctions {
 		options = append(options, expr.EnableBuiltin(name))
 	}
-	program, err := expr.Compile(text, options...)
+	source := quoteLiterals(text)
+	program, err := expr.Compile(source, options...) // Only Expr's own operators check their operands' types.
+	if err == nil {
+		program, err = expr.Compile(source, append(options, expr.Patch(exactNumbers{}), expr.Function(computeExactlyName, computeExactly))...)
+	}
 	if err != nil {
 		return nil, fmt.Errorf(`where must be a condition such as value.status != "draft": %w`, err)
 	}
@@ -45,18 +49,23 @@ func parseCondition(text string) (*condition, error) {
 }
 
 // errUndecided stands for the library's errors, which may quote a field.
-var errUndecided = errors.New("its table's where is neither true nor false for it, as when text is compared with a number")
+var errUndecided = errors.New("its table's where is neither true nor false for it, as when text is compared with a number, or a number is divided by zero")
 
 func (c *condition) matches(key, value []byte) (bool, error) {
 	result, err := expr.Run(c.program, variables{string(key), decode(bytes.TrimSpace(value))})
 	matches, decided := result.(bool)
+	for _, cause := range []error{errQuotedNumber, errHugeNumber} {
+		if errors.Is(err, cause) {
+			return false, cause
+		}
+	}
 	if err != nil || !decided && result != nil {
 		return false, errUndecided
 	}
 	return matches, nil
 }
 
-// decode takes valid JSON. Unlike json.Unmarshal it keeps whole numbers exact, since they may be ids.
+// decode takes valid JSON. Unlike json.Unmarshal it keeps numbers exact.
 func decode(raw []byte) any {
 	switch raw[0] {
 	case '{':
@@ -77,19 +86,14 @@ func decode(raw []byte) any {
 	if n, err := strconv.Atoi(string(raw)); err == nil {
 		return n
 	}
-	n, _ := strconv.ParseFloat(string(raw), 64) // One that is too large is infinite.
-	return n
+	return exactNumber{string(raw)}
 }
 
-// nullsAreFalse rewrites a condition so that a missing or null field or element is no error. Its own fields are null, it is not true, and it is neither above nor below anything.
+// nullsAreFalse rewrites a condition so that a missing or null field or element is no error. Its own fields are null, and it is not true.
 type nullsAreFalse struct{}
 
 func (nullsAreFalse) Visit(node *ast.Node) {
-	binary := func(left ast.Node, operator string, right ast.Node) ast.Node {
-		return &ast.BinaryNode{Operator: operator, Left: left, Right: right}
-	}
-	orFalse := func(n ast.Node) ast.Node { return binary(n, "??", &ast.BoolNode{}) }
-	isSet := func(n ast.Node) ast.Node { return binary(n, "!=", &ast.NilNode{}) }
+	orFalse := func(n ast.Node) ast.Node { return &ast.BinaryNode{Operator: "??", Left: n, Right: &ast.BoolNode{}} }
 	switch n := (*node).(type) {
 	case *ast.MemberNode:
 		if _, byName := n.Property.(*ast.StringNode); byName {
@@ -109,8 +113,6 @@ func (nullsAreFalse) Visit(node *ast.Node) {
 	case *ast.BinaryNode:
 		if slices.Contains([]string{"&&", "and", "||", "or"}, n.Operator) {
 			n.Left, n.Right = orFalse(n.Left), orFalse(n.Right)
-		} else if slices.Contains([]string{"<", "<=", ">", ">="}, n.Operator) {
-			ast.Patch(node, binary(binary(isSet(n.Left), "&&", isSet(n.Right)), "&&", n))
 		}
 	}
 }

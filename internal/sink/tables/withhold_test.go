@@ -56,6 +56,31 @@ func TestWhere(t *testing.T) {
 	}
 }
 
+func TestWhereComparesANumberExactlyOrRefusesTheRow(t *testing.T) {
+	const value = `{"u":18446744073709551615,"id":9007199254740993,"max":9223372036854775807,"long":0.10000000000000000001,"tenth":0.1,"price":12.50,` +
+		`"round":1e3,"tiny":1e-400,"huge":1e1000,"quoted":"017","word":"n/a","list":[1.0,{"a":2.50}]}`
+	yes, no, quoted, undecided := value, "", withheldPrefix+errQuotedNumber.Error(), withheldPrefix+errUndecided.Error()
+	for condition, want := range map[string]string{
+		`string(value.u) == "18446744073709551615"`: yes, `value.u == 18446744073709551615`: yes, `value.u == 18_446_744_073_709_551_614`: no,
+		`value.u in [1, 18446744073709551614]`: no, `value.u not in [18446744073709551615]`: no, `value.u % 10 == 5`: yes, `int(value.u) == 2 ** 64 - 1`: yes,
+		`value.id == 9007199254740992.0`: no, `float(value.id) > 9007199254740992`: yes, `value.id / 1 == 9007199254740992`: no,
+		`value.max + 1 > value.max`: yes, `9223372036854775807 * 2 > 0`: yes, `abs(-value.max - 1) > 0`: yes, `value.max > -9223372036854775808`: yes,
+		`value.long > 0.1`: yes, `value.long <= .1`: no, `value.tenth == 0.10000000000000000001`: no, `value.tenth + 0.2 == 0.3`: yes,
+		`"é€" != "1.5" && 12.4 < value.price <= 12.5`: yes, `0 < value.tenth * 1.5 < 0.2`: yes, `string(value.price) == "12.5"`: yes, `int(-value.price) == -12`: yes,
+		`value.round in 999..1000`: yes, `value.price in 12..13`: no, `string(value.round) == "1000"`: yes, `value.round >= 0x3e8`: yes,
+		`type(value.u) + type(value.price) + type(key) + type(value.missing) == "intfloatstringnil"`: yes,
+		`value.tiny > 0`: yes, `value.huge > 0`: withheldPrefix + errHugeNumber.Error(), `value.huge != nil`: yes,
+		`value.list == [1, {a: 2.5}]`: yes, `any(value.list, # == 1)`: yes, `value.list[len(value.list) - 1].a > 2`: yes, `"u" in value`: yes, `1 in value.missing`: no,
+		`value.price.text == "12.50"`: undecided, `value.price startsWith "12"`: undecided, `len(value.price) > 0`: undecided,
+		`value.quoted == 17`: quoted, `value.quoted not in [17]`: quoted, `value.u != "18446744073709551615"`: quoted, `int(value.quoted) == 17`: yes,
+		`value.word == 17`: no, `value.word > "m"`: yes, `value.word > 17`: undecided, `float("NaN") > 1`: undecided, `value.id / 0 > 1`: undecided,
+	} {
+		if got := withRules(t, "where: '"+condition+"'").Tables[0].View([]byte("load/1"), []byte(value)); string(got) != want {
+			t.Errorf("%s gives %.70q, want %.70q", condition, got, want)
+		}
+	}
+}
+
 func TestBadRulesAreRefused(t *testing.T) {
 	for rules, want := range map[string]string{
 		`omit: value.a`: "needs a list", `omit: [phone]`: "must name a field", `omit: ["value.a[1]"]`: "takes no [N]",
