@@ -212,6 +212,7 @@ func TestTheChartsPodsFormAClusterAndFillASink(t *testing.T) {
 
 func TestValuesThatCannotWorkAreRefused(t *testing.T) {
 	const racks = "store.racks.a=1,store.racks.b=1,store.racks.c=1"
+	const sinks = "image=i,insecure=true," + racks + ","
 	for values, want := range map[string]string{
 		"insecure=true," + racks:                                                            "set image",
 		"image=i," + racks:                                                                  "set certsSecret",
@@ -219,6 +220,13 @@ func TestValuesThatCannotWorkAreRefused(t *testing.T) {
 		"image=i,insecure=true,stores.memory=1GiB," + racks:                                 "'stores' not allowed",
 		"image=i,certsSecret=c,sinks.s.kind=kafka," + racks:                                 "set certsSecret for feed-sink-s-0",
 		"image=i,insecure=true," + racks + ",store.racks." + strings.Repeat("r", 50) + "=1": "over 52 characters",
+
+		sinks + "sinks.a_b.kind=kafka,sinks.a-b.kind=kafka":           "a-b and a_b would share",
+		sinks + "sinks.s.kind=webhook":                                "add --outbox=s3://",
+		sinks + "sinks.s.kind=webhook,sinks.s.args={--outbox,/tmp/o}": "add --outbox=s3://",
+		// Sinks are checked in order, so these show that the first is taken.
+		sinks + "sinks.s.kind=webhook,sinks.s.args={--outbox,s3://b},sinks.t.kind=webhook": "of the sink t,",
+		sinks + "sinks.s.kind=webhook,sinks.s.args={--outbox=s3://b},sinks.t.kind=webhook": "of the sink t,",
 	} {
 		out, err := exec.Command(outside.Fetched("kubernetes", "bin", "helm"), "template", "feed", outside.Root("deploy", "helm", "rangefeed"), "--set", values).CombinedOutput()
 		if err == nil || !strings.Contains(string(out), want) {

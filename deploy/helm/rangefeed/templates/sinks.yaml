@@ -1,7 +1,14 @@
+{{- $taken := dict }}
 {{- range $sink, $values := .Values.sinks }}
+{{- $label := replace "_" "-" $sink }}
+{{- with get $taken $label }}{{ fail (printf "the sinks %s and %s would share a Deployment, since its name cannot have an underscore: rename the new one" . $sink) }}{{ end }}
+{{- $_ := set $taken $label $sink }}
+{{- if and (eq $values.kind "webhook") (not (regexMatch "(^| )--outbox[= ]s3://" (join " " $values.args))) }}
+{{- fail (printf "add --outbox=s3://BUCKET/PREFIX to the args of the sink %s, since its pod has no lasting disk" $sink) }}
+{{- end }}
 {{- $partitions := int ($values.partitions | default 1) }}
 {{- range $partition := until $partitions }}
-{{- $name := printf "%s-sink-%s-%d" $.Release.Name (replace "_" "-" $sink) $partition }}
+{{- $name := printf "%s-sink-%s-%d" $.Release.Name $label $partition }}
 {{- $args := list "sink" $values.kind (printf "--name=%s" $sink) (printf "--capture=%s" (include "rangefeed.captures" $)) }}
 {{- if gt $partitions 1 }}{{ $args = append $args (printf "--partition=%d/%d" $partition $partitions) }}{{ end }}
 {{- $pod := dict "root" $ "role" "sink" "name" $name "args" $args "values" $values "certsSecret" $values.certsSecret }}
