@@ -94,6 +94,9 @@ func (c *Conn) meet(ctx context.Context, addrs []string, tlsConfig *tls.Config, 
 		if err = c.Invoke(ctx, "/pdpb.PD/GetMembers", &pdpb.GetMembersRequest{}, &found); err == nil {
 			break
 		}
+		if status.Code(err) == codes.PermissionDenied {
+			return fmt.Errorf("use a writer's or an admin's certificate: %w", err)
+		}
 		if reason == nil || status.Code(err) != codes.DeadlineExceeded && ctx.Err() == nil { // The end of the wait says less than a refusal.
 			reason = err
 		}

@@ -102,3 +102,18 @@ func TestOpenSaysWhereItFoundNobody(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOpenDoesNotWaitWithTheWrongRole(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return status.Error(codes.PermissionDenied, "a monitor") }))
+	go func() { _ = server.Serve(l) }()
+	defer server.Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if _, err := Open(ctx, []string{l.Addr().String()}, nil); status.Code(err) != codes.PermissionDenied || ctx.Err() != nil {
+		t.Errorf("got %v, with the context's error %v", err, ctx.Err())
+	}
+}
