@@ -172,7 +172,8 @@ func equalOperands(a, b any) (same bool, err error) {
 	if x, y, ok := both[[]any](a, b); ok {
 		same = slices.EqualFunc(x, y, equalParts)
 	} else if x, y, ok := both[map[string]any](a, b); ok {
-		same = maps.EqualFunc(x, y, equalParts)
+		names := slices.Sorted(maps.Keys(x)) // In any other order, a row might be a misfit only at times.
+		same = slices.Equal(names, slices.Sorted(maps.Keys(y))) && !slices.ContainsFunc(names, func(name string) bool { return !equalParts(x[name], y[name]) })
 	} else {
 		same = runtime.Equal(a, b)
 	}

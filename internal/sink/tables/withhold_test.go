@@ -73,6 +73,7 @@ func TestWhereComparesANumberExactlyOrRefusesTheRow(t *testing.T) {
 		`value.list == [1, {a: 2.5}]`: yes, `any(value.list, # == 1)`: yes, `value.list[len(value.list) - 1].a > 2`: yes, `"u" in value`: yes, `1 in value.missing`: no,
 		`value.price.text == "12.50"`: undecided, `value.price startsWith "12"`: undecided, `len(value.price) > 0`: undecided,
 		`value.quoted == 17`: quoted, `value.quoted not in [17]`: quoted, `value.u != "18446744073709551615"`: quoted, `int(value.quoted) == 17`: yes,
+		`{a: 1, b: 2} == {a: 3, b: "2"}`: no, `{a: 1, b: 2} == {a: "1", b: 3}`: quoted, `{a: nil} == {b: nil}`: no,
 		`value.word == 17`: no, `value.word > "m"`: yes, `value.word > 17`: undecided, `float("NaN") > 1`: undecided, `value.id / 0 > 1`: undecided,
 	} {
 		if got := withRules(t, "where: '"+condition+"'").Tables[0].View([]byte("load/1"), []byte(value)); string(got) != want {
