@@ -60,13 +60,16 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 		if cfg.Debezium && cfg.Schemas {
 			usual = "lz4" // Most of each record is the same schema.
 		}
-		codec, ok := map[string]kgo.CompressionCodec{
-			"none": kgo.NoCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+		codec, ok := map[string]kgo.Opt{
+			"none":   kgo.ProducerBatchCompression(kgo.NoCompression()),
+			"snappy": kgo.ProducerBatchCompression(kgo.SnappyCompression()),
+			"lz4":    kafka.LZ4(),
+			"zstd":   kgo.ProducerBatchCompression(kgo.ZstdCompression()),
 		}[cmp.Or(*compression, usual)]
 		if !ok {
 			return nil, fmt.Errorf("--compression is %q; it must be none, snappy, lz4 or zstd", *compression)
 		}
-		cfg.Options = []kgo.Opt{kgo.ProducerBatchCompression(codec)}
+		cfg.Options = []kgo.Opt{codec}
 		trust, err := secure()
 		if err != nil {
 			return nil, err

@@ -42,7 +42,7 @@ func BenchmarkEnvelopes(b *testing.B) {
 		changes[i] = client.Change{TS: client.Timestamp(471534560870400001 + i/4), Key: fmt.Appendf(nil, "load/%d", random.IntN(1+random.IntN(3e6))), Value: value(), Before: value()}
 	}
 	for name, cfg := range map[string]kafka.Config{
-		"json_lz4":    {Schemas: true, Options: []kgo.Opt{kgo.ProducerBatchCompression(kgo.Lz4Compression())}},
+		"json_lz4":    {Schemas: true, Options: []kgo.Opt{kafka.LZ4()}},
 		"json_snappy": {Schemas: true, Options: []kgo.Opt{kgo.ProducerBatchCompression(kgo.SnappyCompression())}},
 		"avro":        {Registry: registry},
 	} {
