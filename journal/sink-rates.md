@@ -102,6 +102,36 @@ These runs drained one backlog of 500,000 changes of `BenchmarkBacklog`'s kind, 
 
 So the target is only just met. LZ4 now takes 40% of the CPU, and copying 18%. Snappy is cheaper, but LZ4 stays the default, since some readers install each codec separately, and an upgrade would stop those.
 
+### A cheaper LZ4
+
+A later profile of the whole process had 48% in LZ4. The Kafka client lets a program bring its own compressor, so we tried the same library's other settings.
+Each build drained the same backlog of 500,000 changes, in turn, three times, at loads of about 400. The times are the process's user and system time, from its start to its exit.
+
+| | CPU, µs a change | The topic, MiB |
+|---|---|---|
+| Before | 8.8, 8.6, 10.2 | 190 |
+| The reference algorithm, `CCompatFast` | 7.6, 7.7, 8.8 | 193 |
+| **Likewise, without the frame's checksum** | 6.8, 8.1, 7.8 | 193 |
+| Likewise, with a frame of our own, which saves a copy | 7.8, 7.6, 8.4 | 193 |
+| Likewise, with an acceleration of 4 | 7.9, 7.4, 7.1 | 196 |
+
+The first row is already well below the 12.3 above. We did not find out how much of that is other changes, and how much the machine, so compare only within a table.
+We left the last two rows out. Acceleration mostly skips this benchmark's random text: on records of the USGS's earthquakes it saved little time, and made batches 6 to 11% larger.
+On those records the reference algorithm itself gave 5 to 10% more bytes than before, and no clear gain in time.
+
+**Typed rows in small transactions still miss the target.** We drained 600,000 updates of the rows of `BenchmarkEnvelopes` in the same way. They have five columns and uneven keys, with four to a transaction.
+
+| | CPU, µs a change |
+|---|---|
+| JSON, before | 17.1, 17.8, 18.2 |
+| JSON, now | 15.6, 14.1, 17.5 |
+| Avro | 9.8, 9.5, 9.7 |
+
+With JSON, reading the columns of both values takes 30%, LZ4 15%, copying 11% and escaping 8%. The next step would be to check a value's JSON and find its fields in one pass, which might save a tenth, but needs a parser of our own.
+kcat read the same headers, keys and values from both builds, for 200,000 changes and their boundaries, apart from the sink's name and the time of sending.
+
+On the same day, two runs of `BenchmarkChanges` in `integration/iceberg` gave 78,900 and 75,300 changes for each second of CPU.
+
 ## Memory
 
 One transaction of 480 MB (`-bench OneTransaction -changes 30000 -value-bytes 16000`) peaked at 131 MiB into
