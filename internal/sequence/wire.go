@@ -12,27 +12,35 @@ func (m *Up) Append(next *Up) {
 	m.Mark, m.Floor, m.Votes = next.Mark, next.Floor, append(m.Votes, next.Votes...)
 }
 
+// A vote is sent as voteWords words, the last of which has these fields.
+const (
+	voteWords                            = 4
+	countShift, againstShift, marksShift = 8, 16, 24
+)
+
 // Proto returns the message as it is sent.
 func (m *Up) Proto() *pb.SessionUp {
-	p := &pb.SessionUp{Mark: m.Mark, Floor: uint64(m.Floor), Votes: make([]*pb.SessionVote, len(m.Votes))}
-	for i, v := range m.Votes {
-		p.Votes[i] = &pb.SessionVote{
-			Start: uint64(v.Start), DigestHigh: binary.BigEndian.Uint64(v.Digest[:]), DigestLow: binary.BigEndian.Uint64(v.Digest[8:]),
-			Index: uint32(v.Index), Count: uint32(v.Count), Against: v.Against, MarksAgo: m.Mark - v.Mark,
+	p := &pb.SessionUp{Mark: m.Mark, Floor: uint64(m.Floor), Votes: make([]uint64, 0, voteWords*len(m.Votes))}
+	for _, v := range m.Votes {
+		rest := uint64(v.Index) | uint64(v.Count)<<countShift | (m.Mark-v.Mark)<<marksShift
+		if v.Against {
+			rest |= 1 << againstShift
 		}
+		p.Votes = append(p.Votes, uint64(v.Start), binary.BigEndian.Uint64(v.Digest[:]), binary.BigEndian.Uint64(v.Digest[8:]), rest)
 	}
 	return p
 }
 
 // UpOf is the inverse of Up.Proto. Sequencer.Hear refuses what is malformed.
 func UpOf(p *pb.SessionUp) *Up {
-	m := &Up{Mark: p.Mark, Floor: timestamp.TS(p.Floor), Votes: make([]Vote, len(p.Votes))}
-	for i, sent := range p.Votes {
-		v := &m.Votes[i]
-		v.Start, v.Against, v.Mark = timestamp.TS(sent.Start), sent.Against, p.Mark-sent.MarksAgo
-		v.Index, v.Count = uint8(min(sent.Index, MaxParts)), uint8(min(sent.Count, MaxParts+1))
-		binary.BigEndian.PutUint64(v.Digest[:], sent.DigestHigh)
-		binary.BigEndian.PutUint64(v.Digest[8:], sent.DigestLow)
+	m := &Up{Mark: p.Mark, Floor: timestamp.TS(p.Floor), Votes: make([]Vote, len(p.Votes)/voteWords)}
+	for i := range m.Votes {
+		v, words := &m.Votes[i], p.Votes[voteWords*i:]
+		binary.BigEndian.PutUint64(v.Digest[:], words[1])
+		binary.BigEndian.PutUint64(v.Digest[8:], words[2])
+		rest := words[3]
+		v.Start, v.Index, v.Count = timestamp.TS(words[0]), uint8(rest), uint8(rest>>countShift)
+		v.Against, v.Mark = uint8(rest>>againstShift) != 0, p.Mark-rest>>marksShift
 	}
 	return m
 }

@@ -26,12 +26,14 @@ const (
 type SessionUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first message only.
-	ClusterId     uint64         `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	MayRelay      bool           `protobuf:"varint,2,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
-	StoreId       uint64         `protobuf:"varint,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Mark          uint64         `protobuf:"varint,3,opt,name=mark,proto3" json:"mark,omitempty"`
-	Floor         uint64         `protobuf:"fixed64,4,opt,name=floor,proto3" json:"floor,omitempty"`
-	Votes         []*SessionVote `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
+	ClusterId uint64 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MayRelay  bool   `protobuf:"varint,2,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
+	StoreId   uint64 `protobuf:"varint,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Mark      uint64 `protobuf:"varint,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Floor     uint64 `protobuf:"fixed64,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Each vote is four words, so that the oracle decodes it without an allocation. They are its start, the first 128 bits of
+	// the transaction's digest, and, from the lowest byte up: its index, its count, 1 if it is against, and how far its mark is below the message's.
+	Votes         []uint64 `protobuf:"fixed64,7,rep,packed,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,105 +103,11 @@ func (x *SessionUp) GetFloor() uint64 {
 	return 0
 }
 
-func (x *SessionUp) GetVotes() []*SessionVote {
+func (x *SessionUp) GetVotes() []uint64 {
 	if x != nil {
 		return x.Votes
 	}
 	return nil
-}
-
-type SessionVote struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Start uint64                 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
-	// The first 128 bits of the transaction's digest.
-	DigestHigh uint64 `protobuf:"fixed64,2,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
-	DigestLow  uint64 `protobuf:"fixed64,3,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
-	Index      uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Count      uint32 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
-	Against    bool   `protobuf:"varint,6,opt,name=against,proto3" json:"against,omitempty"`
-	// How far its mark is below the message's.
-	MarksAgo      uint64 `protobuf:"varint,7,opt,name=marks_ago,json=marksAgo,proto3" json:"marks_ago,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SessionVote) Reset() {
-	*x = SessionVote{}
-	mi := &file_sequence_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SessionVote) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SessionVote) ProtoMessage() {}
-
-func (x *SessionVote) ProtoReflect() protoreflect.Message {
-	mi := &file_sequence_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SessionVote.ProtoReflect.Descriptor instead.
-func (*SessionVote) Descriptor() ([]byte, []int) {
-	return file_sequence_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *SessionVote) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *SessionVote) GetDigestHigh() uint64 {
-	if x != nil {
-		return x.DigestHigh
-	}
-	return 0
-}
-
-func (x *SessionVote) GetDigestLow() uint64 {
-	if x != nil {
-		return x.DigestLow
-	}
-	return 0
-}
-
-func (x *SessionVote) GetIndex() uint32 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *SessionVote) GetCount() uint32 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-func (x *SessionVote) GetAgainst() bool {
-	if x != nil {
-		return x.Against
-	}
-	return false
-}
-
-func (x *SessionVote) GetMarksAgo() uint64 {
-	if x != nil {
-		return x.MarksAgo
-	}
-	return 0
 }
 
 type SessionDown struct {
@@ -217,7 +125,7 @@ type SessionDown struct {
 
 func (x *SessionDown) Reset() {
 	*x = SessionDown{}
-	mi := &file_sequence_proto_msgTypes[2]
+	mi := &file_sequence_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +137,7 @@ func (x *SessionDown) String() string {
 func (*SessionDown) ProtoMessage() {}
 
 func (x *SessionDown) ProtoReflect() protoreflect.Message {
-	mi := &file_sequence_proto_msgTypes[2]
+	mi := &file_sequence_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +150,7 @@ func (x *SessionDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionDown.ProtoReflect.Descriptor instead.
 func (*SessionDown) Descriptor() ([]byte, []int) {
-	return file_sequence_proto_rawDescGZIP(), []int{2}
+	return file_sequence_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SessionDown) GetRelayed() bool {
@@ -284,25 +192,15 @@ var File_sequence_proto protoreflect.FileDescriptor
 
 const file_sequence_proto_rawDesc = "" +
 	"\n" +
-	"\x0esequence.proto\x12\frangefeed.v1\"\xbd\x01\n" +
+	"\x0esequence.proto\x12\frangefeed.v1\"\xa8\x01\n" +
 	"\tSessionUp\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
 	"\tmay_relay\x18\x02 \x01(\bR\bmayRelay\x12\x19\n" +
 	"\bstore_id\x18\x06 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04mark\x18\x03 \x01(\x04R\x04mark\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\x06R\x05floor\x12/\n" +
-	"\x05votes\x18\x05 \x03(\v2\x19.rangefeed.v1.SessionVoteR\x05votes\"\xc6\x01\n" +
-	"\vSessionVote\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x1f\n" +
-	"\vdigest_high\x18\x02 \x01(\x06R\n" +
-	"digestHigh\x12\x1d\n" +
-	"\n" +
-	"digest_low\x18\x03 \x01(\x06R\tdigestLow\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\rR\x05index\x12\x14\n" +
-	"\x05count\x18\x05 \x01(\rR\x05count\x12\x18\n" +
-	"\aagainst\x18\x06 \x01(\bR\aagainst\x12\x1b\n" +
-	"\tmarks_ago\x18\a \x01(\x04R\bmarksAgo\"\x89\x01\n" +
+	"\x05floor\x18\x04 \x01(\x06R\x05floor\x12\x14\n" +
+	"\x05votes\x18\a \x03(\x06R\x05votesJ\x04\b\x05\x10\x06\"\x89\x01\n" +
 	"\vSessionDown\x12\x18\n" +
 	"\arelayed\x18\x01 \x01(\bR\arelayed\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\x12\x16\n" +
@@ -324,21 +222,19 @@ func file_sequence_proto_rawDescGZIP() []byte {
 	return file_sequence_proto_rawDescData
 }
 
-var file_sequence_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_sequence_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_sequence_proto_goTypes = []any{
 	(*SessionUp)(nil),   // 0: rangefeed.v1.SessionUp
-	(*SessionVote)(nil), // 1: rangefeed.v1.SessionVote
-	(*SessionDown)(nil), // 2: rangefeed.v1.SessionDown
+	(*SessionDown)(nil), // 1: rangefeed.v1.SessionDown
 }
 var file_sequence_proto_depIdxs = []int32{
-	1, // 0: rangefeed.v1.SessionUp.votes:type_name -> rangefeed.v1.SessionVote
-	0, // 1: rangefeed.v1.Sequencer.Session:input_type -> rangefeed.v1.SessionUp
-	2, // 2: rangefeed.v1.Sequencer.Session:output_type -> rangefeed.v1.SessionDown
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // 0: rangefeed.v1.Sequencer.Session:input_type -> rangefeed.v1.SessionUp
+	1, // 1: rangefeed.v1.Sequencer.Session:output_type -> rangefeed.v1.SessionDown
+	1, // [1:2] is the sub-list for method output_type
+	0, // [0:1] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_sequence_proto_init() }
@@ -352,7 +248,7 @@ func file_sequence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sequence_proto_rawDesc), len(file_sequence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
