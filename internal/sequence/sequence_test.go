@@ -258,7 +258,7 @@ func TestALatePartIsDroppedAtOnceSinceItsDropIsRemembered(t *testing.T) {
 	w.vote(1, part(1, 1, 3))
 	w.run(2 * time.Millisecond)
 	w.expect(1, part(1, 1, 3), "dropped")
-	if w.run(dropMemory); len(w.q.tally.open) != 0 {
+	if w.run(dropMemory); w.q.tally.open.count != 0 {
 		t.Error("the drop is never forgotten")
 	}
 }

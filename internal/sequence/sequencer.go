@@ -81,7 +81,7 @@ type mark struct{ number, round uint64 }
 
 // NewSequencer returns a Sequencer with no sessions.
 func NewSequencer[S comparable](office Office) *Sequencer[S] {
-	return &Sequencer[S]{office: office, seats: map[S]*seat{}, tally: tally{open: map[Name]*ballot{}}}
+	return &Sequencer[S]{office: office, seats: map[S]*seat{}, tally: tally{open: newBallots()}}
 }
 
 // Open begins a session.
@@ -112,9 +112,10 @@ func (q *Sequencer[S]) Hear(from S, m *Up, now time.Duration) error {
 	if s.unanswered == 0 {
 		s.sentAt = now
 	}
-	for _, v := range m.Votes {
+	for n, hash := range q.tally.open.prepare(m.Votes) {
+		v := &m.Votes[n]
 		i, _ := slices.BinarySearchFunc(s.marks, v.Mark, func(k mark, number uint64) int { return cmp.Compare(k.number, number) })
-		if b := q.tally.add(voter{s, s.tickets}, v, m.Floor, s.marks[i].round, now); b != nil {
+		if b := q.tally.add(voter{s, s.tickets}, v, hash, m.Floor, s.marks[i].round, now); b != nil {
 			q.ready = append(q.ready, b)
 		}
 		s.tickets++

@@ -23,6 +23,8 @@ type voter struct {
 
 // A ballot is the votes of one transaction.
 type ballot struct {
+	hash   uint64
+	next   *ballot // In its bucket.
 	name   Name
 	count  uint8
 	heard  uint64  // A bit for each part.
@@ -38,7 +40,7 @@ type ballot struct {
 
 // A tally counts votes, and forgets a transaction once it has heard all its parts.
 type tally struct {
-	open map[Name]*ballot
+	open ballots
 	// Each open ballot is in one of these, by age. They also have some that have closed.
 	young, drops []*ballot
 	// spread is the mean time from a transaction's first vote to its last.
@@ -47,12 +49,13 @@ type tally struct {
 }
 
 // add counts a vote, and returns its ballot if every part is now in favour.
-func (t *tally) add(from voter, v Vote, floor timestamp.TS, round uint64, now time.Duration) *ballot {
-	b := t.open[v.Name]
+func (t *tally) add(from voter, v *Vote, hash uint64, floor timestamp.TS, round uint64, now time.Duration) *ballot {
+	b := t.open.find(v.Name, hash)
 	if b == nil {
-		b = &ballot{name: v.Name, count: v.Count, floor: v.Start, round: round, began: now}
+		b = &ballot{hash: hash, name: v.Name, count: v.Count, floor: v.Start, round: round, began: now}
 		if b.voters = b.room[:0]; v.Count > 1 {
-			t.open[v.Name], t.young = b, append(t.young, b)
+			t.open.insert(b)
+			t.young = append(t.young, b)
 		}
 	}
 	b.voters = append(b.voters, from)
@@ -78,7 +81,7 @@ func (t *tally) add(from voter, v Vote, floor timestamp.TS, round uint64, now ti
 func (t *tally) close(b *ballot) {
 	if !b.closed {
 		b.closed = true
-		delete(t.open, b.name)
+		t.open.remove(b)
 	}
 }
 
@@ -89,6 +92,9 @@ func (b *ballot) drop() {
 
 func (b *ballot) answer(commit timestamp.TS) {
 	for _, v := range b.voters {
+		if v.seat.answers == nil {
+			v.seat.answers = make([]Answer, 0, min(v.seat.unanswered, minWindow))
+		}
 		v.seat.answers = append(v.seat.answers, Answer{v.ticket, commit})
 	}
 	clear(b.room[:])

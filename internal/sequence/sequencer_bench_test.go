@@ -1,0 +1,51 @@
+package sequence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// A promptOffice has every round confirmed at once.
+type promptOffice struct{ last timestamp.TS }
+
+func (*promptOffice) WantRound() uint64 { return 1 }
+func (*promptOffice) Confirmed() uint64 { return 1 }
+func (o *promptOffice) Take(count uint32) (timestamp.TS, bool) {
+	o.last += timestamp.TS(count)
+	return o.last, true
+}
+
+// BenchmarkTally times the oracle's one goroutine, with 1,000 stores whose messages each have 64 votes.
+func BenchmarkTally(b *testing.B) {
+	const stores, own = 1000, 32
+	q := NewSequencer[int](&promptOffice{last: 1 << 60})
+	for s := range stores {
+		q.Open(s)
+	}
+	m, sent, stamps := &Up{Votes: make([]Vote, 2*own)}, 0, 0
+	for b.Loop() {
+		m.Mark++
+		now := time.Duration(m.Mark) * batchGap(stores)
+		for s := range stores {
+			for i := range m.Votes {
+				k := sent/stores + i/2
+				owner := (s + i%2*(1+k*31%(stores-1))) % stores
+				m.Votes[i] = Vote{Part: Part{Name: Name{Start: timestamp.TS(1 + k*stores + owner)}, Index: uint8(i % 2), Count: 2}, Mark: m.Mark}
+			}
+			if err := q.Hear(s, m, now); err != nil {
+				b.Fatal(err)
+			}
+		}
+		q.Step(now, func(_ int, m *Down) {
+			for _, a := range m.Answers {
+				stamps += int(min(a.Commit, 1))
+			}
+		})
+		if sent += stores * own; stamps != 2*sent {
+			b.Fatalf("%d transactions got %d stamps", sent, stamps)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(sent), "ns/commit")
+}
