@@ -97,5 +97,5 @@ Each can be had on one machine. The next run should wait until an overload of sl
 ## Simulated stores
 
 These are single runs on 32 cores, with 1,000 **simulated** stores that were offered 625,000 commits a second.
-In `BenchmarkSequencedCommits` the oracle stamped **only 481,000 a second,** on 7.2 cores, and so fell 3 s behind. We have not profiled that.
+In `BenchmarkSequencedCommits` the oracle stamped **only 481,000 a second,** on 7.2 cores, and so fell 3 s behind. [That has since risen to about 600,000](the-oracles-tally.md).
 One capture node took in all 1,250,000 changes a second, at a p99 lag of 78 ms.
