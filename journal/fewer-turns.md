@@ -3,7 +3,7 @@
 **Problem.** On 32 cores, a commit at the reference load cost the stores 524 to 595 µs, and we wanted 550 at the most. 100 stores had a p99 lag of 190 ms or more at 8,000 commits a second,
 and we wanted 150. At 50,000 commits a second, commit p99 was over 100 ms in one run of three.
 
-**Result.** Two rules for the loop's rests improved the first two figures. They do the same work in fewer turns, so a commit takes a few milliseconds longer. **The peak is not improved,** as far as we could measure.
+**Result.** Two rules for the loop's rests improved the first two figures. They do the same work in fewer turns, so a commit takes longer: by a few milliseconds on nine stores, and by up to 30 on 100. **The peak is not improved,** as far as we could measure.
 
 All figures are from a virtual machine with 32 AMD EPYC cores, on disk. Its host was busy, and withheld the cores that each table gives. Times are in ms.
 
@@ -52,7 +52,8 @@ The machine was about full in every row, so the gain shows as shorter waits and 
 One core helped at one period and hurt at the other, so thrift still begins at 200 stores. This trial had no burst.
 A second run, which had the burst and alternated with the old pacing too, lost 11 cores to the host and ended with transactions unfinished. It gave no figures.
 
-The cadence has not run on separate machines. We reckon that it adds up to 20 ms to a commit there, and less on a store that the pacer already slows.
+**Where cores are plentiful, the cadence costs commit latency.** We forced a period of 6 ms on three stores at 200 commits a second, on three shared cores.
+The median commit went from 8 ms to 41 and 40, while the median lag stayed at 3. A store that the pacer already slows should lose less. The cadence has not run on separate machines.
 
 ## Charging a turn for its work
 

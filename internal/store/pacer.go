@@ -9,6 +9,9 @@ const (
 	// The budget, as the share of a second that each thing sent uses up.
 	frameCost = 180 * time.Microsecond
 	syncCost  = 480 * time.Microsecond
+	// A turn that sends anything costs at least workFactor times as long as it has worked, up to maxWorkCost. Its votes, replies
+	// and polls are not counted otherwise. A turn that takes longer than that pays for itself. See journal/fewer-turns.md.
+	workFactor, maxWorkCost = 3, 1700 * time.Microsecond
 	// burstCredit is the most that a quiet store saves up, and maxRest the most
 	// that a busy one waits between turns.
 	burstCredit = 3 * time.Millisecond
@@ -44,11 +47,12 @@ func (p *pacer) setThrifty(thrifty bool) {
 func (p *pacer) spend(cost time.Duration) { p.spent += time.Duration(p.thrift * float64(cost)) }
 
 // endTurn returns how long to rest, which is negative while the store is within its budget, and whether the turn has sent anything.
-func (p *pacer) endTurn(now time.Time) (owed time.Duration, sent bool) {
+func (p *pacer) endTurn(now time.Time, worked time.Duration) (owed time.Duration, sent bool) {
 	if p.spent == 0 {
 		return 0, false
 	}
-	owed = min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, p.maxRest)
+	cost := max(p.spent, min(workFactor*worked, maxWorkCost))
+	owed = min(max(p.paidAt.Sub(now), -burstCredit)+cost, p.maxRest)
 	p.paidAt, p.spent = now.Add(owed), 0
 	return owed, true
 }

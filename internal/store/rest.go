@@ -14,19 +14,28 @@ const (
 	busyShare, busyPeriod = 5, 250 * time.Millisecond
 )
 
-// rest ends a turn, and waits for as long as the pacer says.
+// rest ends a turn, and waits for as long as the pacer or the cadence says.
 //
 // A loop that has time to rest polls for its peers' frames, which then wake nobody. It goes on
 // taking turns for that, until one sends nothing or, if it is busy, until the peers fall silent.
 // A loop that is short of time leaves the reading to other cores.
-func (s *store) rest(busy bool) {
+// Requests that the turn has left over do not wait for the cadence.
+func (s *store) rest(began time.Time, busy, leftOver bool) {
 	now := time.Now()
 	s.pacer.setThrifty(s.thrifty.Load())
-	owed, sent := s.pacer.endTurn(now)
+	worked, sleep := now.Sub(began), s.pacer.sleep
+	owed, sent := s.pacer.endTurn(now, worked)
+	period := periodFor(int(s.clusterSize.Load()))
+	s.receiver.Sparse = s.cadence.endTurn(now, period, sent)
+	if s.receiver.Sparse && !leftOver {
+		if owed = max(owed, period-worked); !busy {
+			sleep = time.Sleep // Go's monitor would stay awake through a nap.
+		}
+	}
 	if owed > 0 {
 		s.restedAt = now
 		s.receiver.Mute()
-		s.pacer.sleep(owed)
+		sleep(owed)
 	} else if !sent && busy && s.receiver.Muted() {
 		s.pacer.sleep(pollInterval)
 	} else if !sent || now.Sub(s.restedAt) > maxUnrested {

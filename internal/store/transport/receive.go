@@ -23,8 +23,9 @@ const (
 	// maxPolledBytes is the most that one poll takes from a connection, and the largest frame that it
 	// goes on with. So many bytes wake a muted connection's goroutine, for which they are worth the waking.
 	maxPolledBytes = 32 << 10
-	// A muted connection that has had nothing for maxEmptyPolls is no longer worth polling.
-	maxEmptyPolls = 8
+	// A muted connection that has had nothing for maxEmptyPolls is no longer worth polling. With
+	// [Receiver.Sparse] that takes maxSparsePolls, which outlast the time between two beats.
+	maxEmptyPolls, maxSparsePolls = 8, 64
 )
 
 var (
@@ -42,6 +43,8 @@ type Receiver struct {
 	Decode func(frame []byte) (deliver func(), err error)
 	// Do queues a function for the loop, and may block.
 	Do func(func())
+	// Sparse says that the frames are spread over many connections, so that most polls of each find none. It is the loop's.
+	Sparse bool
 
 	mu     sync.Mutex
 	inlets []*inlet
@@ -144,6 +147,10 @@ func (rc *Receiver) Unmute() {
 
 // Poll delivers the frames that have arrived on muted connections. It never waits.
 func (rc *Receiver) Poll() {
+	patience := maxEmptyPolls
+	if rc.Sparse {
+		patience = maxSparsePolls
+	}
 	rc.muted = slices.DeleteFunc(rc.muted, func(in *inlet) bool {
 		if !in.reading.TryLock() {
 			return false
@@ -159,7 +166,7 @@ func (rc *Receiver) Poll() {
 		if in.emptyPolls++; frames > 0 {
 			in.emptyPolls = 0
 		}
-		if !caughtUp || in.emptyPolls >= maxEmptyPolls {
+		if !caughtUp || in.emptyPolls >= patience {
 			in.setMuted(false)
 		}
 		return !in.muted
