@@ -52,6 +52,11 @@ The procedures were read by the Go client and plain HTTP. The machine was crowde
 2. [A reader of previous values never caught up](bugs/a-reader-of-previous-values-never-caught-up.md) on a slow link.
 3. [A halved webhook batch began again after each failure.](bugs/a-halved-webhook-batch-began-again.md) No check failed. We found it by asking why one step of a clean run had taken 76 s.
 
+With those fixes, all twelve parts passed at `9a4dca65`, three at a time on four shared cores. They had 64,674 commits, 303 faults, and 1,193 splits, merges, moves and transfers.
+The checker rejected 134 doctored records of 134. The two lost disks cost 86 changes, all inside the declared loss. Four of the 37 kinds of fault were left out for lack of time, and had passed at `9a27d64e`.
+
+A run between those two had six parts at a time on the same cores, and failed. Three parts ran out of time, and a fourth showed that the first fix of the second bug was not enough. That overload was not repeated after the second fix.
+
 Two other alarms were the harness's mistakes. It switched over before two sinks had ever connected, so their start was rightly refused. And it forbade a forced promotion after a finished undoing, which is allowed.
 
 ## A reader that was 64 seconds behind
