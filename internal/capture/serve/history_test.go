@@ -669,6 +669,7 @@ func TestAFeedWaitsWhileItsNodeMayHaveMissedARestore(t *testing.T) {
 func TestAStalledFeedSendsNothingOfWhatARestoreHasLost(t *testing.T) {
 	for _, shards := range []uint32{1, 2} {
 		w := newWorld(t)
+		w.maxBatch = 1 // As a real cursor does with changes of over cursor.MaxBatchBytes. A batch is sent under one lease.
 		var f *front
 		for i := range shards {
 			f = w.start(change.Partition{Index: i, Of: shards})

@@ -40,6 +40,7 @@ type world struct {
 	heldByTxn uint64
 	listen    string
 	minBatch  int // Changes, if there are as many.
+	maxBatch  int // The most changes in a batch, or 0 for forty.
 
 	mu          sync.Mutex
 	history     []change.Record
@@ -383,7 +384,7 @@ func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for room := max(1+c.random.IntN(40), c.minBatch); room > 0 && c.next < len(c.history) && c.history[c.next].TS() <= limit; c.next++ {
+	for room := max(1+c.random.IntN(cmp.Or(c.maxBatch, 40)), c.minBatch); room > 0 && c.next < len(c.history) && c.history[c.next].TS() <= limit; c.next++ {
 		if r := c.history[c.next]; r.TS() > c.at && c.req.Keys.Contains(r.Key()) && c.req.Partition.Contains(r.Key()) && c.shard.Contains(r.Key()) {
 			b.Changes, c.sent = b.Changes.AppendRecord(r), append(c.sent, r)
 			room--
