@@ -265,6 +265,7 @@ func Scenarios() []Scenario {
 			resize: func(c *Config) { fullStores(c); c.Seconds = oldGapSeconds / 5 }, setUp: needOldRows, summarize: summarizeOldGap,
 			acts: []act{settle, {before.window, 20, nothing}, {"old gap", mainWindow, (*stage).readOldGap}},
 		},
+		recoverScenario,
 		standbyScenario,
 		agedScenario("aged", "inserts, reads, previous values, a snapshot, collection, a rebuild, a backup and a restore, on slow disks that hold five times the memory", slowRead),
 		agedScenario("aged-fast", "the same without the 0.75 ms that are added to each read of a disk", 0),
