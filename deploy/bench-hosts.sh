@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One benchmark on many machines. Run it on every host with the same arguments but for --me.
-# docs/benchmarks.md explains the run and its figures.
+# docs/bench-hosts.md explains the run, and docs/benchmarks.md its figures.
 set -euo pipefail
 
 usage() {
