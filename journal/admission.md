@@ -40,7 +40,7 @@ The goal is 80% of the peak, a lag of 250 ms, and calm within 2 s.
   and saturate. We have not run it with the generators on other machines, which would tell their share from ours.
 - **One saturated client keeps the overload going.** The reference load comes from a single generator. Once retries saturate it, it sends its commits late, its locks live long, more of its transactions conflict, and it stays
   saturated. In those runs the cluster had not returned to calm after 15 s. With the same load from four (`--generators 4`) it did, after 1 and 5 s. A store should be able to end this, and does not.
-- **Four do too, at full length.** We took those short runs to mean that the fault was the one generator's. But [after 60 s of overload](../docs/performance.md#awkward-writers) calm took 6 and 10 s, and after
+- **Four do too, at full length.** We took those short runs to mean that the fault was the one generator's. But [after 60 s of overload](past-runs.md#awkward-writers) calm took 6 and 10 s, and after
   three times the peak, a wiped store or a flood of old transactions it did not return. The ten minutes of `locks` fell into the same state and stayed there. This is the next thing to fix.
 
 ## Large transactions

@@ -5,7 +5,7 @@ This was the changelog until `ee6a5eae`, with one entry for each fix, newest fir
 **A stopped cluster of `f9a35a2` [can be upgraded in place](../docs/backup.md#upgrade), and no earlier build's can.** The protocols between nodes have changed, and the data directories of all three roles have format 4. An older one is refused, and left as it is.
 A capture node's is only a cache, and can be emptied.
 
-**[What the fixes cost](../docs/performance.md#what-the-fixes-cost),** as medians of three alternating runs of `3b47792` and `e01bc32`. At the reference load, lag and CPU changed by less than the runs' spread.
+**[What the fixes cost](past-runs.md#what-the-fixes-cost),** as medians of three alternating runs of `3b47792` and `e01bc32`. At the reference load, lag and CPU changed by less than the runs' spread.
 With TiKV's Go client in plaintext, p99 lag rose from 30 to 62 ms, and the stores' CPU by 19%. One such writer on a hot key commits 25 times a second, where it was 47. Eight large transactions hold the checkpoint for 326 ms, where it was 466.
 With the later fixes only the reference load was measured again, and it took 4% more CPU than at first. No run on separate machines has been repeated. The figures below are from the day of each fix, and mostly from a few runs on a busy machine. [The journal](bugs) has each fix's cost in full.
 

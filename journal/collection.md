@@ -77,7 +77,7 @@ With a short retention, a range now waits up to 30 minutes for that third, in pl
 
 **Reads no longer set off compactions.** During a snapshot, stores wrote 17 to 22 bytes for each one replicated, against 8.5 before it.
 
-With those three changes, [thirty minutes at the default size](../docs/performance.md#stores-that-hold-more-than-their-memory) met both limits on a shared machine. By estimate, a quiet one would write 14 to 15, which misses the limit.
+With those three changes, [thirty minutes at the default size](past-runs.md#stores-that-hold-more-than-their-memory) met both limits on a shared machine. By estimate, a quiet one would write 14 to 15, which misses the limit.
 No run of that size was made without the changes.
 
 ## Memory

@@ -7,7 +7,7 @@ commits waiting for seconds, and [we had not found why](failures.md).
 second campaign and each transfer. Averages had shown nothing: the checkpoint is a minimum, and a dozen ranges of 9,300 set it.
 
 Figures are single runs of `rack-loss` at 15,000 commits/s, on a 32-core machine with other work at a lower priority.
-[performance.md](../docs/performance.md#through-failures) has the alternating runs at full load.
+[past-runs.md](past-runs.md#through-failures) has the alternating runs at full load.
 
 | | Before | After |
 |---|---|---|

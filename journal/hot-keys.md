@@ -34,4 +34,4 @@ The reference load on 32 cores, with stock clients on the hot key. One run each,
 | Other writers' commit p99 then, against before | 2.55 times | 1.09 times |
 | Back to calm | never | at once |
 
-[performance.md](../docs/performance.md#awkward-writers) has longer runs.
+[past-runs.md](past-runs.md#awkward-writers) has longer runs.

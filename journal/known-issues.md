@@ -26,7 +26,7 @@ Each later one has its figures in its own file in [bugs/](bugs).
 - **After an overload from TiKV's Go client, little or nothing may commit** until the clients exit, if their contexts have deadlines. [The cause is in that client](bugs/an-overload-outlasted-its-cause-in-the-client.md). Open it with our `client/kv`, or keep to about 500 open transactions for each of its cores, or cancel contexts rather than set deadlines.
 - **After a stall of every store, TiKV's Go client can be slow to calm,** even without deadlines. Under a load near the peak it lost up to two fifths of its commits for over 24 s. `client/kv` made up its backlog in 15.
 - **An overload can hold the checkpoint for over two seconds.** Since stores have bounded their open transactions, we have seen that only where they share cores. With three or four stores on one core, surges held it for 1.1 to 2.8 s, and up to 3.4 s just after a change of oracle. Since [a later fix](bugs/a-flood-on-one-range-held-the-checkpoint.md), three such surges and three floods on one range have stayed within 1.5 s, but a reader in the process of a starved flooding client has seen 2.7, and [later surges from TiKV's Go client](checking-the-promises.md#the-last-check) showed 2.2 to 4.7. With twelve on each, or the flood itself on their cores, it was [up to 4.5 s](bugs/nothing-bounded-the-open-transactions.md). With three on two cores, [floods of cheap requests](bugs/floods-of-calls-and-frames-starved-stores-and-capture.md) held it for up to 2.0 s, which leaves no margin. So did [2,048 readers of all keys](bugs/a-crowd-of-readers-held-the-checkpoint.md) on a capture node with one core. A reader in the very process in which TiKV's Go client has collapsed has gone without for 15 s, probably because it was starved too.
-- **Near its peak, a cluster with skewed keys may not calm after a store's fault.** At 20,000 commits a second, the benchmark `skewed` [is slow to calm after a store's fault](../docs/performance.md#skewed-on-32-cores), or does not. In one whole run of `e01bc32` it took 44 s after a killed store, and did not calm in the 50 s after a wiped store or a lost rack. After the rack it committed nine tenths of its load, with a median commit of 1.6 s. The checkpoint was never more than 0.81 s old. After a lost rack, [the cause](bugs/skewed-keys-did-not-calm-near-the-peak.md) is that hot keys' losers use up the stores' room, and leaders go back slowly. One store at a time then has a queue, which keeps the oracle shedding for everybody. Four changes to the limits did not cure it. With the hottest key written 10 times a second in place of 100, it calmed in 4 s. [On four cores](../docs/performance.md#skewed-on-four-cores), at up to two thirds of the peak, it calmed within 17 s of each fault. Near the peak it took up to 29 s, and did not calm in the 50 s after dead clients' locks.
+- **Near its peak, a cluster with skewed keys may not calm after a store's fault.** At 20,000 commits a second, the benchmark `skewed` [is slow to calm after a store's fault](past-runs.md#skewed-on-32-cores), or does not. In one whole run of `e01bc32` it took 44 s after a killed store, and did not calm in the 50 s after a wiped store or a lost rack. After the rack it committed nine tenths of its load, with a median commit of 1.6 s. The checkpoint was never more than 0.81 s old. After a lost rack, [the cause](bugs/skewed-keys-did-not-calm-near-the-peak.md) is that hot keys' losers use up the stores' room, and leaders go back slowly. One store at a time then has a queue, which keeps the oracle shedding for everybody. Four changes to the limits did not cure it. With the hottest key written 10 times a second in place of 100, it calmed in 4 s. [On four cores](past-runs.md#skewed-on-four-cores), at up to two thirds of the peak, it calmed within 17 s of each fault. Near the peak it took up to 29 s, and did not calm in the 50 s after dead clients' locks.
 - **Thousands of consumers that keep coming can stop a reader of a capture node with one core.** With 4,000, a reader over gRPC [went 8 to 10 s without a checkpoint](bugs/a-crowd-of-readers-held-the-checkpoint.md), until they left. Give the node more cores, and consumers certificates, which limit each one's connections.
 - **On crowded cores the largest transactions hold the checkpoint too long:** with a quarter of a core for each store it is [1.9 to 2.8 s](bugs/a-large-commit-wasted-a-starved-stores-time.md), where 3 are allowed. It was up to 4.2 s beside 500 small commits a second, and 4.7 s in [a later check](checking-the-promises.md#what-broke). Readers of whole feeds have waited 4.4 and 5.9 s with sixteen nodes on six and eight cores. Before the last fixes, ten of them waited for 15 s on two cores, so `make test` leaves that writer out. Also before those, with six nodes on four cores, the commit of all 239 MB in an attacked store held it [for 5.7 s](bugs/old-locks-kept-large-transactions-out.md), where 4.4 are allowed. Give each store a core, or lower `--max-txn-size`.
 - **A store whose reserve of locks is used up may not honour a primary's long time to live,** if a secondary got into that reserve by asking for under half a minute, and has outlived that. It takes 32,768 such locks or 32 MiB of them, and [the store's only other choice](bugs/a-store-evicted-before-it-had-to.md) is to refuse writers for an hour. An earlier secondary can count as such if its replica has since been moved or restarted. The abort is clean, and no stock client asks for such times.
@@ -36,7 +36,7 @@ Each later one has its figures in its own file in [bugs/](bugs).
 
 **Tests that need their cores.** The row "our own client recovers" in [`internal/lab/surge`](../internal/lab/surge/surge_test.go) has no mark, and [measures its cores first](bugs/a-test-of-recovery-offered-more-than-the-stores-carried.md). It can fail if other work then takes most of the seven. Its ordinary load is then [an overload that never ends](bugs/an-overload-outlasted-its-cause-in-the-client.md), in which nothing may commit. `make test-integration` runs it alone. `TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon` has none either, and judges real time too. With three busy processes on each core it has [reached 1.5 s](bugs/a-new-leaders-pushes-waited-for-ticks.md) of the 2 that are allowed.
 
-**Not measured.** A replay of a gap that lies hours back has not been measured at Harborline's size. On four stores of 8 GB, [one run](../docs/performance.md#an-old-gap) read it at 13 times the live rate.
+**Not measured.** A replay of a gap that lies hours back has not been measured at Harborline's size. On four stores of 8 GB, [one run](past-runs.md#an-old-gap) read it at 13 times the live rate.
 
 ## More on promise 12's time
 

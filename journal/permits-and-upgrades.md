@@ -29,7 +29,7 @@ That build differs only in the versions that it admits. So it shows that version
 
 We expected to need a planned hand-over of the oracle. It was not needed, since its peers take a closed connection as the sign to claim the next epoch at once.
 What did hurt was two changes of oracle within seconds, since the second waits out the first one's lead over the clocks. So a new oracle gets no permit until that lead is under 200 ms.
-That took the checkpoint's greatest age from 626, 672 and 831 ms to 249, 361 and 618, and the upgrade from 10–12 s to 12–19 s. The runs were not alternated, and had [the small load](../docs/performance.md#upgrades-and-restarts-beside-a-dead-store). We have not traced what is left.
+That took the checkpoint's greatest age from 626, 672 and 831 ms to 249, 361 and 618, and the upgrade from 10–12 s to 12–19 s. The runs were not alternated, and had [the small load](past-runs.md#upgrades-and-restarts-beside-a-dead-store). We have not traced what is left.
 
 ## Probes
 

@@ -7,7 +7,7 @@
 at which it asked, up to 3.2 s. A lost rack or a slow store makes thousands of ordinary transactions old for a moment, so the stores
 stopped asking just when it mattered. And each primary that was not in the cache of routes cost a call to control, one after the other.
 
-Single runs below are on a 32-core machine with other work at a lower priority. [performance.md](../docs/performance.md#through-failures)
+Single runs below are on a 32-core machine with other work at a lower priority. [past-runs.md](past-runs.md#through-failures)
 has the alternating runs.
 
 ## Options

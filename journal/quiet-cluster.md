@@ -74,7 +74,7 @@ The node's other periodic chores wake at multiples of one interval, and the wate
 ## On 32 cores
 
 These are single runs on a machine that ran nothing else, of `e011a5a1` with and without this change. The first has `bench --scenario quiet --racks 13 --rate 8000 --duration 15s`.
-The old build's run of it lost 29 core-seconds to the host and was overloaded, so its lag is worse than [in earlier runs](../docs/performance.md), which had about 300 ms.
+The old build's run of it lost 29 core-seconds to the host and was overloaded, so its lag is worse than [in earlier runs](past-runs.md#a-hundred-stores-on-one-machine), which had about 300 ms.
 
 | 100 stores and 37,500 ranges | Before | After |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Climbing towards 400 stores
 
 The goal is 400 stores, 150,000 ranges and 250,000 commits a second. We reached 64, 24,000 and 40,000, because 82 VMs
-were the most that we could get at once. The figures are in [performance.md](../docs/performance.md#on-separate-machines).
+were the most that we could get at once. The figures are in [past-runs.md](past-runs.md#on-separate-machines).
 All of it, with the power-loss runs and the long simulations, took about 140 core-hours of VMs.
 
 ## Eight stores on each of three VMs

@@ -30,7 +30,7 @@ The other two were not measured by themselves.
 ## 1,000 stores
 
 Sixteen stores shared each VM of 7 cores. The history was clean, and all was carried. Lag was 622 ms at the median and **1,485 ms at p99,** against an aim of 600. Control took **5.9 cores,** against an aim of 5.
-[The report](../docs/runs/1000-stores.txt) has the rest.
+[The report](runs/1000-stores.txt) has the rest.
 
 The oracle handled 135,000 packets a second each way, which filled its tunnel. We cut its budgets from 50,000 votes' messages and 40,000 answers a second to 20,000 and 16,000, and a new beat no longer waits for the next batch.
 On 400 stores it then had 84,000 and 93,000 packets. The balancer took a tenth of the oracle's CPU, and now rests between long passes. **We have not repeated this run.**
@@ -43,10 +43,10 @@ Two stores shared each VM of 4 cores. Scattering 150,000 ranges took 80 to 101 s
 | | Generators, on hosts | Shards | What happened |
 |---|---|---|---|
 | 1. Sequenced | 40 on 40 | 4 | It carried the load for 37 s, with capture about 400 ms behind. Then it carried a tenth, until we stopped it at 200 s |
-| 2. Two-phase | 40 on 40 | 4 | It carried 98.4%, at a commit p50 of 453 ms and p99 of 5.9 s, and 58% after a rack was lost. Consumers fell 57 s behind. [The report](../docs/runs/400-stores-two-phase.txt) |
+| 2. Two-phase | 40 on 40 | 4 | It carried 98.4%, at a commit p50 of 453 ms and p99 of 5.9 s, and 58% after a rack was lost. Consumers fell 57 s behind. [The report](runs/400-stores-two-phase.txt) |
 | 3. Sequenced | 64 on 32 | 6 | Control was overwhelmed within 10 s, and nothing committed |
 | 4. Sequenced | 64 on 32 | 6 | The one generator that we looked at carried its load for the 85 s that we let it run. Consumers fell behind by a fifth of a second each second |
-| 5. Sequenced | 64 on 32 | 6 | Eight of nine readers kept up. The cluster overloaded from about 8 s on, and carried 49% when steady. [The report](../docs/runs/400-stores-sequenced.txt) |
+| 5. Sequenced | 64 on 32 | 6 | Eight of nine readers kept up. The cluster overloaded from about 8 s on, and carried 49% when steady. [The report](runs/400-stores-sequenced.txt) |
 
 Files were being copied to the hosts during the faults of the second run, so those windows are suspect.
 

@@ -60,7 +60,7 @@ That is more rules than we wanted in one controller.
 cache misses that cost. The reference load then got 12,900 a second in place of 10,600, and the checkpoint was 1.6 s old in place of 1.3. Looking primaries up by start timestamp gained nothing. We kept neither.
 The cure would be for a primary's store to say which transactions have *ended*, so that those that merely live on cost nothing.
 
-**TiKV's Go client** [is not borne](../docs/performance.md#overload), though better than by the old design. We first blamed its deadlines, since its own counters showed the order: deadlines pass during calls, it drops
+**TiKV's Go client** [is not borne](past-runs.md#overload), though better than by the old design. We first blamed its deadlines, since its own counters showed the order: deadlines pass during calls, it drops
 its stores' ranges, and then 25,000 to 37,000 look-ups a second fail while the stores stand idle. Without deadlines that flood was gone, and commits still fell by four fifths in 15 s. The refused pile up for ten seconds,
 and each comes again every two. Holding a refusal for longer, up to the time that its request allows, is the cure to try. We have not tried it.
 

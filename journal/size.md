@@ -2,7 +2,7 @@
 
 **Problem.** At 280 stores there was no checkpoint at all. Commits took ten times as long as on one machine, and three mechanisms with fixed thresholds answered that with more
 work: [pushes](pacing-pushes.md), [laggards](laggards.md) and [leader moves](slow-stores.md). This entry is about the runs after those were rebuilt.
-[The figures](../docs/performance.md#on-separate-machines) are with the others.
+[The figures](past-runs.md#on-separate-machines) are with the others.
 
 ## Why commits are slow while cores are idle
 

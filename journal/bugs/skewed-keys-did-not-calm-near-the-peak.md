@@ -2,11 +2,11 @@
 
 This bug is open. Its cause has been measured for a lost rack, with two-phase commits, and four changes have failed to cure it.
 
-The benchmark's writes are blind, so as sequenced commits they have no losers. A shortened run with those shed nothing, and [calmed within a second](../../docs/performance.md#skewed-on-32-cores) of each fault.
+The benchmark's writes are blind, so as sequenced commits they have no losers. A shortened run with those shed nothing, and [calmed within a second](../past-runs.md#skewed-on-32-cores) of each fault.
 But one hot store can still keep the oracle shedding. [A limiter without that fault](../limiting-to-what-is-carried.md) had a worse one.
 
 **Symptom.** At 20,000 commits a second on 32 cores, the benchmark `skewed` took 44 s to calm after a killed store, and did not calm in the 50 s after a wiped store or a lost rack.
-The history was clean, and the checkpoint was never more than 0.81 s old. It is the writers that stay slow. [The figures](../../docs/performance.md#skewed-on-32-cores) are of single runs.
+The history was clean, and the checkpoint was never more than 0.81 s old. It is the writers that stay slow. [The figures](../past-runs.md#skewed-on-32-cores) are of single runs.
 
 **Cause.** We ran `rangefeed bench --scenario skewed --only lost-rack --generators 4` on 32 cores, with temporary counters in the generator, the stores' loops and the oracle's limiter.
 It is an overload of one store at a time, for which the oracle sheds everybody's transactions. Four things make it.
