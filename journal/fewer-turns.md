@@ -95,6 +95,8 @@ Those are two single profiles. Only the second machine's memory had been touched
 | … and twice the window | 48,783 | 135 | 4,724 | 5.0 |
 
 So 50,000 is not carried when the host takes a tenth of the machine. In the third run the stores used only 6 cores while 19 were idle, which looks like [the known fall in an overload](peak.md#the-overload).
+The old pacer falls too. Three stores on three shared cores, offered 12,000 a second, committed 2,208, 1,278 and 6,319 with it, and in turn 1,208, 1,977 and 4,278 with the new one.
+The first of the new runs left 52 transactions unfinished. That is too noisy to show that the new pacer does no harm in an overload.
 We left the window alone, since these runs do not tell its effect from the host's.
 
 ## What was not tried
