@@ -133,6 +133,7 @@ func mixedKinds(t *testing.T, o openSearchSystem) {
 		"weights": {`{"kg":"n/a"}`, `{"kg":10}`, "value.kg is a text, which cannot hold the 10", "value.kg:10"},
 		"hauls":   {`{"miles":"310"}`, `{"miles":"far"}`, "search them as value.miles.text", "value.miles.text:far"},
 		"dues":    {`{"due":"2027/01/04"}`, `{"due":"on delivery"}`, "search them as value.due.text", "value.due.text:delivery"},
+		"blanks":  {`{"a":"","b":"8","c":"","eta":""}`, `{"a":10,"b":10,"c":"2027-03-01","eta":10}`, "value.eta is a keyword", `value.a:10 AND value.b:10 AND value.c:"2027-03-01" AND value.eta:10`},
 	} {
 		must(t, l.commit(t.Context(), map[string]string{name + "/1": c.first}))
 		l.startSink(t, o, name, "--until", l.now(t).String()).expectExit(t, 0, "")
@@ -201,10 +202,41 @@ func everyOrderOfArrival(t *testing.T, o openSearchSystem) {
 	}
 }
 
+// A string without words does not show that its field is meant to compare as text.
+func textWithoutWords(t *testing.T, o openSearchSystem) {
+	must(t, o.call("PUT", "/_ingest/pipeline/idle", []byte(`{"processors":[]}`), nil))
+	must(t, o.call("PUT", "/_index_template/wordless", []byte(`{"index_patterns":["wordless_piped-storage"],"template":{"settings":{"default_pipeline":"idle"}}}`), nil))
+	for _, index := range []string{"wordless", "wordless_piped"} {
+		h := takeOver(t, o.destination(t, index), "only")
+		must(t, h.apply(10,
+			put(10, "first", `{"blank":"","pallets":"8","eta":"","odd":"2027-02-30","title":""}`),
+			put(10, "strings", `{"blank":"yes","pallets":"XL","eta":"TBD","title":1776}`), put(10, "booleans", `{"blank":true,"eta":false}`)))
+		h.setAside = true
+		for _, value := range []string{`{"blank":10}`, `{"blank":"2027-03-01"}`, `{"blank":"2027-03-01 10:00:00"}`, `{"pallets":10}`, `{"eta":10}`, `{"odd":"2027-03-01"}`} {
+			must(t, h.apply(20, put(20, value, value)))
+		}
+		o.expectCounts(t, index, map[string]int{"*:*": 3})
+	}
+}
+
+func TestOpenSearchFindsNumbersAndDatesInAFieldOfText(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A range in OpenSearch can miss numbers and dates in a field of text", "finds 0 documents in spelled") {
+		return
+	}
+	o := startOpenSearch(t)
+	must(t, takeOver(t, o.destination(t, "spelled"), "only").apply(10,
+		put(10, "a", `{"pallets":"8","answer":"yes","extra":"none","due":""}`),
+		put(10, "b", `{"pallets":"10","answer":10,"extra":"2027-03-01","due":"2027/03/01"}`)))
+	o.expectCounts(t, "spelled", map[string]int{
+		"value.pallets:>9": 1, "value.answer:[9 TO 11]": 1, "value.extra:[2027-02-01 TO 2027-04-01]": 1, "value.due:[2027-02-01 TO 2027-04-01]": 1,
+	})
+}
+
 func textTakesEverything(t *testing.T, o openSearchSystem) {
 	h := takeOver(t, o.destination(t, "lenient"), "only")
 	for i, value := range []string{
-		`{"answer":"yes","size":"8","extra":"","due":"On delivery","eta":"","date":"Jun 12 1998"}`,
+		`{"answer":"yes","size":"M","extra":"(none)","due":"On delivery","eta":"","date":"Jun 12 1998"}`,
 		`{"answer":10,"size":10,"extra":"2027-03-01","due":"2027-01-31","eta":"TBD","date":"1999-01-04"}`,
 		`{"answer":"2027-03-01","size":"XL","extra":"12 kg","due":"2027-03-01","eta":"2027-03-01 10:00:00"}`,
 	} {

@@ -265,6 +265,8 @@ func TestOpenSearch(t *testing.T) {
 		"LargeIDFollowsASmallOne":                           largeIDAfterASmallOne,
 		"NoAnswerDependsOnTheOrderOfArrival":                everyOrderOfArrival,
 		"FieldOfTextTakesEveryValue":                        textTakesEverything,
+		"TextThatBeganWithoutWordsRefusesNumbersAndDates":   textWithoutWords,
+		"EveryDateThatIsTakenIsReadRightly":                 generatedDates,
 		"DateIsFoundOrRefusedInEverySpelling":               spellingsOfDates,
 		"APipelineCanTurnWordsIntoANumber":                  convertingPipeline,
 		"NumbersInQuotesAreComparedAsNumbers":               numbersInQuotes,

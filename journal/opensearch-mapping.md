@@ -113,4 +113,16 @@ We reasoned about these options, and did not run them:
 | Keep dates whole in all text, with the `classic` analyzer | It drops words such as `no`, and does not find `123` in `AB-123`. So only a time that begins with words has it |
 | Read both seconds and milliseconds | OpenSearch takes the first format that parses, and either parses every number |
 
-**Tests.** The stories in `integration/opensearch_mapping_test.go`.
+## Text without words is marked again
+
+A silent miss is worse than a stop with a way forward, and `""` or `"8"` does not show that a field is meant for words. So such text has its mark again, and refuses a bare number or a date until the user sends the `PUT`.
+We saw no small way to make those searches right, for the reason in the second row above. Text that began with words, and the text of an old index, stay unmarked, so no upgrade stops. The README lists what they can miss.
+Behind a pipeline the sink cannot know a field's first value, so a dynamic template marks all text there.
+
+## The rule for dates, tried against OpenSearch
+
+We generated 5,792 spellings, and compared `_ignored` and the indexed moment with Go's reading. The sink took 2,690, and OpenSearch 2.19 passed over some 420 of those. It read none as another moment.
+They were invented zones, the year 0000 with slashes, and milliseconds with over six decimals or many leading zeros. The sink now refuses them. It already refused 30 February, hour 24, leap seconds and long fractions.
+We meant to check zones with `time.LoadLocation`, but Go knows `America/Coyhaique`, and Java 17.0.15 passed over it. So the sink has a fixed list, and the test sends every name in it.
+
+**Tests.** The stories in `integration/opensearch_mapping_test.go` and `integration/opensearch_dates_test.go`.

@@ -1,9 +1,9 @@
 package opensearch
 
 import (
-	"math"
+	_ "embed"
 	"regexp"
-	"strconv"
+	"slices"
 	"strings"
 	"time"
 )
@@ -16,21 +16,43 @@ const (
 	dashedFormats  = "strict_date_optional_time||" +
 		"uuuu-MM-dd['T'][ ]HH:mm[:ss][.][,][SSSSSSSSS][SSSSSSSS][SSSSSSS][SSSSSS][SSSSS][SSSS][SSS][SS][S][ ][XXX][X][ ][VV]"
 	digitFormats = "basic_date||epoch_millis"
-
-	// Milliseconds outside these bounds, in 1966 to 1973 or after 5000, are far more likely a time in another unit.
-	minMillis, maxMillis = 1e11, 1e14
 )
 
 var (
 	// A month of a distant year is more likely the number of a part.
 	isDashedDate = regexp.MustCompile(`^(19|20)\d\d-\d\d$|^\d{4}-\d\d-\d\d(T([01]\d|2[0-3])|[T ]([01]\d|2[0-3]):[0-5]\d(:[0-5]\d([.,]\d{1,9})?)?` +
-		`( ?(Z|UTC|GMT|[A-Z][a-z]+/[A-Za-z_/]+|[+-](0\d|1[0-4])(:?[0-5]\d)?|\+0000 UTC))?)?$`).MatchString
-	isSlashedDate = regexp.MustCompile(`^\d{4}/\d\d/\d\d( ([01]\d|2[0-3]):[0-5]\d:[0-5]\d)?$`).MatchString
-	isYearOrMonth = regexp.MustCompile(`^\d{4}(-(0[1-9]|1[0-2]))?$`).MatchString
+		`( ?(Z|UTC|GMT|[A-Za-z]+/[\w/+-]+|[+-](0\d|1[0-4])(:?[0-5]\d)?|\+0000 UTC))?)?$`).MatchString
+	isSlashedDate  = regexp.MustCompile(`^\d{4}/\d\d/\d\d( ([01]\d|2[0-3]):[0-5]\d:[0-5]\d)?$`).MatchString
+	beginsLikeDate = regexp.MustCompile(`^\d{4}[-/]\d\d[-/]\d\d`).MatchString
+	isYearOrMonth  = regexp.MustCompile(`^\d{4}(-(0[1-9]|1[0-2]))?$`).MatchString
+	// Fewer or more digits, in 1966 to 1973 or after 5000, are far more likely a time in another unit. OpenSearch reads no longer fraction.
+	isMillis = regexp.MustCompile(`^-?[1-9]\d{11,13}(\.\d{1,6})?$`).MatchString
 )
 
+// These are the names with a slash in the tz database, in sorted order, but for those added since 2022.
+// The time package cannot stand in for the list, since it may know newer zones than OpenSearch's Java does.
+var (
+	//go:embed zones.txt
+	zonesFile string
+	zones     = strings.Fields(zonesFile)
+)
+
+// hasUnknownZone reports whether a dashed date ends with the name of a zone that OpenSearch may not know.
+func hasUnknownZone(date string) bool {
+	if !strings.Contains(date, "/") {
+		return false
+	}
+	_, known := slices.BinarySearch(zones, strings.TrimLeft(date[len("2006-01-02T"):], "0123456789:., "))
+	return !known
+}
+
 func spellsDate(text string) bool {
-	if len(text) < len("2006-01") || text[4] != '-' && text[4] != '/' || !isDashedDate(text) && !isSlashedDate(text) {
+	if len(text) < len("2006-01") || text[4] != '-' && text[4] != '/' {
+		return false
+	}
+	dashed := isDashedDate(text) && !hasUnknownZone(text)
+	slashed := isSlashedDate(text) && !strings.HasPrefix(text, "0000") // That format's years begin at 1.
+	if !dashed && !slashed {
 		return false
 	}
 	end := min(len(text), len(time.DateOnly))
@@ -60,14 +82,11 @@ func meansNoDate(text string) bool { return strings.Trim(text, "0-: ") == "" }
 
 // fitsDates reports whether a field of dates reads a value as its writer meant it.
 func fitsDates(text string) bool {
-	if spellsDate(text) || meansNoDate(text) || isYearOrMonth(text) {
+	if spellsDate(text) || meansNoDate(text) || isYearOrMonth(text) || isMillis(text) {
 		return true
 	}
-	if _, err := time.Parse("20060102", text); err == nil {
-		return true
-	}
-	millis, _ := strconv.ParseFloat(text, 64)
-	return strings.Trim(text, "-.0123456789") == "" && minMillis <= math.Abs(millis) && math.Abs(millis) < maxMillis
+	_, err := time.Parse("20060102", text)
+	return err == nil
 }
 
 // fieldForDate returns the definition of a field that begins with this date. OpenSearch prints dates in the first of its formats.
@@ -82,7 +101,7 @@ func fieldForDate(text string) object {
 	return definition
 }
 
-// fieldAwaitingDates returns the definition of a time that begins with "" or words. It is text, so that it takes anything,
+// fieldAwaitingDates returns the definition of a time that begins with "" or words. It is text, so that it takes any string,
 // but keeps a later date in one piece. Other text splits a date at its hyphens, and a range then misses it.
 func fieldAwaitingDates(text string) object {
 	definition := textField()
@@ -90,7 +109,7 @@ func fieldAwaitingDates(text string) object {
 		definition["analyzer"] = "classic"
 		return definition
 	}
-	definition["type"], definition["normalizer"] = "keyword", "lowercase"
+	definition["type"], definition["normalizer"], definition["meta"] = "keyword", "lowercase", exactMark
 	definition["fields"].(object)["text"] = object{"type": "text"}
 	return definition
 }

@@ -15,9 +15,11 @@ import (
 
 // These match a field's path, both here and in OpenSearch's dynamic templates.
 const (
+	// A code is a label that is no quantity even if it is all digits. Writers put it in quotes or not, and some have letters.
+	codeNames = `zip|(zip|post|postal)[_ -]?code|postal|plz|(house|street|building)[_ -]?(number|num|no|nr)|house|apartment|apt|suite|phone|fax|mobile|phone[_ -]?number|sku|isbn`
 	// A label is text even if it looks like a date or a number, as a title or a postal code may.
 	labelPaths = `(?i:value\..*(note|comment|remark|description|summary|title|subject|message|body|content|text|name|label|tag|status|` +
-		`code|version|address|street|room|model|account|number|zip|postal|plz|(house|street|building)[_ -]?(num|no|nr)|house|apartment|apt|suite|phone|fax|mobile|sku|isbn)s?)`
+		`code|version|address|street|room|model|account|number|` + codeNames + `)s?)`
 	// An id has no fraction, and may need all 64 bits.
 	idPaths = `value.*([._-](?i:id|key|ref|parent|hash|seq|sequence|offset|nanos|ns)|[a-z0-9](Id|ID|Key|Ref|Hash|Seq|Nanos))s?`
 	// A quantity is a number even if it is in quotes. Its name ends with one of these words, and is not that of a label or an id.
@@ -32,6 +34,7 @@ const (
 
 var (
 	isLabel = regexp.MustCompile("^" + labelPaths + "$").MatchString
+	isCode  = regexp.MustCompile(`^(?i:value\..*(` + codeNames + `)s?)$`).MatchString
 	isID    = regexp.MustCompile("^" + idPaths + "$").MatchString
 
 	wordStart       = regexp.MustCompile(`([a-z])([A-Z])`)
@@ -89,6 +92,8 @@ func (m mapping) fieldForString(path, text string) object {
 		return definition
 	case hasTimeWord(snakeCase(path)) && m.detectsDates(path) && !strings.ContainsAny(text, "123456789"):
 		return fieldAwaitingDates(text)
+	case isNumber && !isCode(path), (meansNoDate(text) || beginsLikeDate(text)) && !isLabel(path):
+		return marked("text") // Such a string does not show that the field is meant for words.
 	}
 	return textField()
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // A field has one type for good. Left to itself, OpenSearch makes a long of 12, which cuts the fraction off a later 12.75.
-// So the sink chooses the type of each field that the user has chosen none for. Text takes every value, and compares it as text.
+// So the sink chooses the type of each field that the user has chosen none for. Text that began with words takes every value.
 // The sink marks the other fields, and refuses a value that a search of one could miss. See journal/opensearch-mapping.md.
 
 // exactMark is that mark. It is in the field's "meta", where a user can take it off.
@@ -55,6 +55,7 @@ var ownTemplates = []object{
 	{ownTemplatePrefix + "prose": labelTemplate("date")},
 	{ownTemplatePrefix + "labels": labelTemplate("string")},
 	{ownTemplatePrefix + "quantities": object{"match_pattern": "regex", "path_match": "value" + quantityPaths(`(?-i:(?<=[a-z])(?=[A-Z]))`), "match_mapping_type": "string", "mapping": markedAsWords()}},
+	{ownTemplatePrefix + "strings": object{"path_match": "value*", "match_mapping_type": "string", "mapping": marked("text")}},
 }
 
 // labelTemplate makes text without a mark of a label or an id, so that it takes words, dates and numbers alike.

@@ -70,20 +70,26 @@ func (f field) rounds(number string) bool {
 }
 
 // holds reports whether searches of a marked field compare a value rightly. OpenSearch itself refuses words in a field of numbers.
-func (f field) holds(text string) bool {
+func (m mapping) holds(path, text string, quoted bool) bool {
+	f := m.inValue[path]
 	switch f.Type {
 	case "date":
 		return fitsDates(text)
+	case "keyword": // It keeps a date in one piece.
+		return quoted || isBoolean(text)
 	case "text":
-		return f.Meta["takes"] != wordsMark["takes"] || !spellsNumber(text)
+		if !quoted {
+			return isBoolean(text)
+		}
+		return !m.isDate(path, text) && (f.Meta["takes"] != wordsMark["takes"] || !spellsNumber(text))
 	}
 	return isBoolean(text) || !f.rounds(text)
 }
 
 // findRounded adds to rounded an example for each marked field that cannot hold a value of this change.
 func (m mapping) findRounded(t *tables.Table, c client.Change, rounded map[string]string) {
-	eachScalar(t, c.Value, func(path, text string, _ bool) {
-		if f := m.inValue[path]; f.isMarked() && rounded[path] == "" && !f.holds(text) {
+	eachScalar(t, c.Value, func(path, text string, quoted bool) {
+		if f := m.inValue[path]; f.isMarked() && rounded[path] == "" && !m.holds(path, text, quoted) {
 			rounded[path] = fmt.Sprintf("%s is a %s, which cannot hold the %.40s of key %q", path, f.Type, text, c.Key)
 		}
 	})
@@ -110,9 +116,9 @@ func (m mapping) roundingError(t *tables.Table, rounded map[string]string) error
 		switch f.Type {
 		case "date":
 			definition["fields"] = object{"text": object{"type": "text"}}
-			costs = append(costs, fmt.Sprintf("%s reads numbers as milliseconds and passes over words (search them as %[1]s.text)", path))
-		case "text":
-			costs = append(costs, path+" compares numbers by their spelling")
+			costs = append(costs, fmt.Sprintf("%s reads numbers as milliseconds and passes over words and unreadable dates (search them as %[1]s.text)", path))
+		case "text", "keyword":
+			costs = append(costs, path+" compares numbers and dates by their spelling")
 		default:
 			costs = append(costs, path+" rounds numbers")
 		}
