@@ -66,7 +66,7 @@ It also leaves a file there before it begins. Otherwise a mount that had gone, a
 The question comes before the undoing is recorded, so a refusal leaves the promotion possible. Each run asks again, since a standby may be promoted after a run that was killed.
 The operator answers for a silent standby by its id, so that the others are still asked. `forget-standby` keeps the id, because pruning advises that very command for a standby that was promoted offline.
 A promotion that is forced after the answer is like any other forced promotion: nothing stops the primary.
-`promote` does not ask the other standbys. A dead one would then hold up the switchover while nothing commits.
+At first `promote` did not ask the other standbys, since a dead one then holds up the switchover while nothing commits. But [two standbys could then both commit](bugs/two-standbys-were-promoted.md), so it asks them too.
 
 ## What the first tests found
 

@@ -35,11 +35,10 @@ with --not-promoted. If you are wrong, both clusters commit.`,
 	flags, open := newAdminFlags(cmd), locationFlags(cmd, "to")
 	force := cmd.Flags().Bool("force", false, "only stop all commits, and wait for neither a standby nor the log")
 	undo := cmd.Flags().Bool("undo", false, "let the cluster commit again, unless a standby has been promoted")
-	wait := cmd.Flags().Duration("wait", 30*time.Second, "with --undo, how long the standbys get to answer")
-	notPromoted := cmd.Flags().StringSlice("not-promoted", nil, "with --undo, the cluster `IDS` of standbys that cannot answer, and that you have made sure take no writes")
+	rollCall := rollCallFlags(cmd, "with --undo, ")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *undo {
-			return undoDemotion(cmd, flags, *wait, *notPromoted)
+			return undoDemotion(cmd, flags, rollCall)
 		} else if err := refuseUnused(cmd, "without --undo", "wait", "not-promoted"); err != nil {
 			return err
 		}
@@ -67,17 +66,30 @@ with --not-promoted. If you are wrong, both clusters commit.`,
 	return cmd
 }
 
-func undoDemotion(cmd *cobra.Command, flags adminFlags, wait time.Duration, notPromoted []string) error {
+// rollCallFlags adds the flags of a command that needs each standby's word. Their help begins with prefix.
+func rollCallFlags(cmd *cobra.Command, prefix string) func() (backup.RollCall, error) {
+	wait := cmd.Flags().Duration("wait", 30*time.Second, prefix+"how long the location's standbys get to answer")
+	notPromoted := cmd.Flags().StringSlice("not-promoted", nil, prefix+"the cluster `IDS` of standbys that cannot answer, and that you have made sure take no writes")
+	return func() (backup.RollCall, error) {
+		o := backup.RollCall{Wait: *wait}
+		for _, text := range *notPromoted {
+			id, err := strconv.ParseUint(text, 10, 64)
+			if err != nil {
+				return o, usageErrorf("--not-promoted takes the cluster ids of standbys, and %q is not one", text)
+			}
+			o.NotPromoted = append(o.NotPromoted, id)
+		}
+		return o, nil
+	}
+}
+
+func undoDemotion(cmd *cobra.Command, flags adminFlags, rollCall func() (backup.RollCall, error)) error {
 	if err := refuseUnused(cmd, "with --undo, which uses the demotion's own location", "to", "s3-endpoint", "force"); err != nil {
 		return err
 	}
-	o := backup.UndoOptions{Wait: wait}
-	for _, text := range notPromoted {
-		id, err := strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			return usageErrorf("--not-promoted takes the cluster ids of standbys, and %q is not one", text)
-		}
-		o.NotPromoted = append(o.NotPromoted, id)
+	o, err := rollCall()
+	if err != nil {
+		return err
 	}
 	cluster, err := flags.connectForBackups()
 	if err != nil {

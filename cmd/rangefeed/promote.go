@@ -21,6 +21,10 @@ open that cluster to writers and consumers. If the command is interrupted, run i
 
 After "rangefeed demote" nothing is lost, and only one of the two clusters can ever commit.
 
+Each other standby of the location must answer, through its "rangefeed standby", that it has
+not been promoted. If one cannot, make sure yourself that it takes no writes, and name it
+with --not-promoted. If you are wrong, both standbys commit.
+
 With --force, the original need not have been demoted. The standby then declares a loss of
 whatever the log lacks, which each consumer and sink must accept once. Nothing stops the
 original, so see to it that it is down, or demote it as soon as it can be reached.`,
@@ -31,10 +35,18 @@ original, so see to it that it is down, or demote it as soon as it can be reache
 	flags := newAdminFlags(cmd)
 	var o backup.PromoteOptions
 	cmd.Flags().BoolVar(&o.Force, "force", false, "do without a demotion, and declare that the original's last commits may be lost")
-	cmd.Flags().BoolVar(&o.Offline, "offline", false, "with --force, do without the backup location too, which then cannot keep another standby from being promoted")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.Flags().BoolVar(&o.Offline, "offline", false, "with --force, do without the backup location too, and so without the check that no other standby has been promoted")
+	rollCall := rollCallFlags(cmd, "")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.Offline && !o.Force {
 			return usageErrorf("--offline needs --force")
+		} else if o.Offline {
+			if err := refuseUnused(cmd, "with --offline, which asks no standby", "wait", "not-promoted"); err != nil {
+				return err
+			}
+		}
+		if o.RollCall, err = rollCall(); err != nil {
+			return err
 		}
 		cluster, err := flags.connectForBackups()
 		if err != nil {

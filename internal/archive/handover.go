@@ -113,14 +113,14 @@ func (h Handover) checkUndo(d *pb.Demotion) error {
 	return nil
 }
 
-// BeginUndo adds a step for the standbys to answer in their notes, and returns its number.
-func (a *Archive) BeginUndo(ctx context.Context, d *pb.Demotion) (asked uint64, _ error) {
+// ask adds a step for the standbys to answer in their notes, unless check fails, and returns its number.
+func (a *Archive) ask(ctx context.Context, check func(Handover) error) (asked uint64, _ error) {
 	return a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
-		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_BEGUN}, h.checkUndo(d)
+		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_BEGUN}, check(h)
 	})
 }
 
-// SilentStandbys are those that have yet to answer BeginUndo.
+// SilentStandbys are those that have yet to answer BeginUndo or BeginPromotion.
 type SilentStandbys []uint64
 
 // IDs returns their cluster ids, with commas between them.
@@ -134,19 +134,19 @@ func (s SilentStandbys) IDs() string {
 
 func (s SilentStandbys) Error() string { return "there is no answer from standby " + s.IDs() }
 
-// UndoDemotion fails unless no standby has been promoted. None can then be any longer, except by force.
-// An offline promotion leaves no step. So each standby that has ever followed the location
-// must have answered the step asked, or be among those that the operator says were not promoted.
-func (a *Archive) UndoDemotion(ctx context.Context, d *pb.Demotion, asked uint64, notPromoted []uint64) error {
+// grant is handOver for a step that lets a cluster write. An offline promotion leaves no step. So each standby that
+// has ever followed the location must have answered the step asked, or be among those that are known not to be promoted.
+func (a *Archive) grant(ctx context.Context, asked uint64, notPromoted []uint64, next func(Handover) (*pb.ArchiveHandover, error)) error {
 	silent, err := a.silentStandbys(ctx, asked, notPromoted)
 	if err != nil {
 		return err
 	}
 	_, err = a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
-		if err := h.checkUndo(d); err != nil || len(silent) > 0 || h.undone >= d.Final {
-			return nil, err
+		step, err := next(h)
+		if len(silent) > 0 {
+			step = nil
 		}
-		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_UNDONE, Origin: &pb.ArchiveOrigin{Ts: d.Final}}, nil
+		return step, err
 	})
 	if err == nil && len(silent) > 0 {
 		return silent
@@ -154,18 +154,45 @@ func (a *Archive) UndoDemotion(ctx context.Context, d *pb.Demotion, asked uint64
 	return err
 }
 
+// BeginUndo asks the standbys whether they have been promoted, for UndoDemotion.
+func (a *Archive) BeginUndo(ctx context.Context, d *pb.Demotion) (asked uint64, _ error) {
+	return a.ask(ctx, func(h Handover) error { return h.checkUndo(d) })
+}
+
+// UndoDemotion fails unless no standby has been promoted. None can then be any longer, except by force.
+func (a *Archive) UndoDemotion(ctx context.Context, d *pb.Demotion, asked uint64, notPromoted []uint64) error {
+	return a.grant(ctx, asked, notPromoted, func(h Handover) (*pb.ArchiveHandover, error) {
+		if err := h.checkUndo(d); err != nil || h.undone >= d.Final {
+			return nil, err
+		}
+		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_UNDONE, Origin: &pb.ArchiveOrigin{Ts: d.Final}}, nil
+	})
+}
+
+// checkPromotion says why the steps themselves forbid the promotion of a standby.
+func (h Handover) checkPromotion(standby uint64, demotion *pb.ArchiveOrigin) error {
+	switch {
+	case h.Promoted == standby:
+	case h.Promoted != 0:
+		return fmt.Errorf("records that another standby, cluster %d, has been promoted: if that one is lost for good, give --force --offline", h.Promoted)
+	case demotion != nil && h.Demotion.GetTs() != demotion.Ts:
+		return errUndone
+	}
+	return nil
+}
+
+// BeginPromotion asks the standbys whether they have been promoted, for Promote.
+func (a *Archive) BeginPromotion(ctx context.Context, standby uint64, demotion *pb.ArchiveOrigin) (asked uint64, _ error) {
+	return a.ask(ctx, func(h Handover) error { return h.checkPromotion(standby, demotion) })
+}
+
 // Promote gives a standby the right to write, after a demotion that still stands or, if that is nil, by force.
-func (a *Archive) Promote(ctx context.Context, standby uint64, demotion *pb.ArchiveOrigin) error {
-	_, err := a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
-		switch {
-		case h.Promoted == standby:
-			return nil, nil
-		case h.Promoted != 0:
-			return nil, fmt.Errorf("records that another standby, cluster %d, has been promoted: if that one is lost for good, give --force --offline", h.Promoted)
-		case demotion != nil && h.Demotion.GetTs() != demotion.Ts:
-			return nil, errUndone
+// It fails unless no other standby has been promoted.
+func (a *Archive) Promote(ctx context.Context, standby uint64, demotion *pb.ArchiveOrigin, asked uint64, notPromoted []uint64) error {
+	return a.grant(ctx, asked, append([]uint64{standby}, notPromoted...), func(h Handover) (*pb.ArchiveHandover, error) {
+		if err := h.checkPromotion(standby, demotion); err != nil || h.Promoted == standby {
+			return nil, err
 		}
 		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_PROMOTED, Origin: demotion, Standby: standby}, nil
 	})
-	return err
 }

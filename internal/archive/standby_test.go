@@ -111,8 +111,8 @@ func TestOnlyOneClusterGetsToWriteAfterADemotion(t *testing.T) {
 		must(t, err, r.CompleteDemotion(ctx, demotion))
 		claims := []func() error{
 			func() error { return r.UndoDemotion(ctx, &pb.Demotion{Final: 10, Steps: steps}, steps, nil) },
-			func() error { return r.Promote(ctx, 8, demotion) },
-			func() error { return r.Promote(ctx, 9, demotion) },
+			func() error { return r.Promote(ctx, 8, demotion, steps, nil) },
+			func() error { return r.Promote(ctx, 9, demotion, steps, nil) },
 		}
 		var racers sync.WaitGroup
 		won := make([]bool, len(claims))
@@ -182,4 +182,26 @@ func TestAnUndoingNeedsAFreshAnswerFromEveryStandbyThatEverFollowed(t *testing.T
 	asked, err = r.BeginUndo(ctx, d)
 	must(t, err)
 	wantSilent("8", 9)
+}
+
+func TestAPromotionNeedsAFreshAnswerFromEveryOtherStandby(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, 7), t.Context()
+	r.backUp(5)
+	asked, err := r.BeginPromotion(ctx, 8, nil)
+	must(t, err)
+	for standby, answered := range map[uint64]uint64{8: 0, 9: asked - 1, 10: asked} {
+		must(t, r.NoteStandby(ctx, &pb.ArchiveStandby{Cluster: standby, Answered: answered}, 1))
+	}
+	err = r.Promote(ctx, 8, nil, asked, nil)
+	if silent, _ := errors.AsType[SilentStandbys](err); silent.IDs() != "9" {
+		t.Fatalf("got %v, want no answer from 9", err)
+	}
+	if h, err := r.Handover(ctx); err != nil || h.Promoted != 0 {
+		t.Fatalf("a refused promotion has left %+v, %v", h, err)
+	}
+	must(t, r.Promote(ctx, 8, nil, asked, []uint64{9}))
+	if err := r.Promote(ctx, 10, nil, asked, nil); !IsFinal(err) {
+		t.Errorf("after a recorded promotion, another gets %v", err)
+	}
 }

@@ -140,16 +140,8 @@ func (c *Cluster) completeDemotion(ctx context.Context, to *archive.Archive, fin
 	})
 }
 
-// UndoOptions say how the undoing of a demotion learns that no standby has been promoted.
-type UndoOptions struct {
-	// Wait is how long the standbys get to say so themselves.
-	Wait time.Duration
-	// NotPromoted are those that need not, since the operator has made sure of it.
-	NotPromoted []uint64
-}
-
 // UndoDemotion lets the cluster commit again, unless a standby may have been promoted. It reports whether the cluster was demoted.
-func (c *Cluster) UndoDemotion(ctx context.Context, o UndoOptions) (bool, error) {
+func (c *Cluster) UndoDemotion(ctx context.Context, o RollCall) (bool, error) {
 	d := c.latest.Load().Lineage.GetDemotion()
 	if c.latest.Load().Restore.Unfinished() {
 		return false, pb.ErrRestoring
@@ -158,35 +150,12 @@ func (c *Cluster) UndoDemotion(ctx context.Context, o UndoOptions) (bool, error)
 	}
 	decides, err := archive.Open(d.Url, d.S3Endpoint)
 	if err == nil {
-		err = c.barPromotion(ctx, decides, d, o)
+		err = c.callRoll(ctx, o, func() (uint64, error) { return decides.BeginUndo(ctx, d) },
+			func(asked uint64) error { return decides.UndoDemotion(ctx, d, asked, o.NotPromoted) })
 	}
 	if err == nil {
 		c.log.Info("no standby can be promoted after this demotion any longer; opening the cluster")
 		_, err = askControl(ctx, c, pb.BackupsClient.UndoDemotion, &pb.DemoteRequest{Cluster: c.id(), Demotion: d})
 	}
 	return true, err
-}
-
-// barPromotion records the undoing in the location, once every standby has answered.
-func (c *Cluster) barPromotion(ctx context.Context, decides *archive.Archive, d *pb.Demotion, o UndoOptions) error {
-	var asked uint64
-	if err := c.useLocation(ctx, func() (err error) {
-		asked, err = decides.BeginUndo(ctx, d)
-		return err
-	}); err != nil {
-		return err
-	}
-	c.log.Info("waiting for each standby to answer that it has not been promoted")
-	since := time.Now()
-	return c.useLocation(ctx, func() error {
-		late := time.Since(since) >= o.Wait
-		err := decides.UndoDemotion(ctx, d, asked, o.NotPromoted)
-		if silent, ok := errors.AsType[archive.SilentStandbys](err); ok && late {
-			return refusal{fmt.Errorf("%w, which may have been promoted with --offline, so this cluster stays demoted. "+
-				"If it is still a standby, start `rangefeed standby` for it, and run this again. If it is lost, make sure that it has not been promoted, "+
-				"or else stop its nodes for good and give up its commits. Then run this again with --not-promoted %s",
-				silent, append(silent, o.NotPromoted...).IDs())}
-		}
-		return err
-	})
 }

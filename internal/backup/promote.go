@@ -16,6 +16,7 @@ import (
 type PromoteOptions struct {
 	// Force does without a demotion, and Offline without the location too.
 	Force, Offline bool
+	RollCall
 }
 
 // Promoted describes a standby that serves.
@@ -104,7 +105,8 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 			return err
 		}
 	}
-	if err := s.useLocation(ctx, func() error { return s.from.Promote(ctx, s.id(), demotion) }); err != nil {
+	if err := s.callRoll(ctx, o.RollCall, func() (uint64, error) { return s.from.BeginPromotion(ctx, s.id(), demotion) },
+		func(asked uint64) error { return s.from.Promote(ctx, s.id(), demotion, asked, o.NotPromoted) }); err != nil {
 		return err
 	}
 	return s.seal(ctx, demotion)

@@ -27,7 +27,7 @@ type ArchiveHandover_Step int32
 
 const (
 	ArchiveHandover_STEP_UNSPECIFIED ArchiveHandover_Step = 0
-	// A demotion, or the undoing of one, is about to begin.
+	// A demotion, the undoing of one, or a promotion is about to begin.
 	ArchiveHandover_STEP_BEGUN ArchiveHandover_Step = 1
 	// The cluster commits nothing above origin.ts, and the log has reached that.
 	ArchiveHandover_STEP_DEMOTED ArchiveHandover_Step = 2
