@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tikv/client-go/v2/txnkv"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
 )
 
 // A rack has one control node, and the stores that cluster.Config gives it.
@@ -69,6 +72,25 @@ func TestABrokenLinkBetweenRacksMakesRepairGiveUpNeither(t *testing.T) {
 	if replicas["r1"] != 1 || replicas["r2"] != 1 || replicas["r3"] != 1 || status.Racks != 3 {
 		t.Errorf("%d racks are said to be up, and they have these replicas: %v", status.Racks, replicas)
 	}
+}
+
+// The store's only control node passes on the oracle's timestamps, but is cut off from etcd's leader and so has no news.
+func TestTwoPhaseCommitsGoOnThoughALeaderGetsOnlyTimestampsFromControl(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Controls: 3, Racks: 3, Captures: 1})
+	racks := s.racks()
+	far, third, oracle := racks[0], racks[1], racks[2].control
+	s.control = oracle.Addr()
+	far.control.Kill() // As it restarts, etcd's lead passes from the oracle to the third node.
+	s.must(far.control.Start())
+	s.must(s.WaitReady(s.context()))
+	s.place(`transfer {"key":"a","to":%d}`, s.storeID(far.stores[0]))
+	sever(rig, far.with(), third.with())
+	sever(rig, namesOf(far.stores), []string{oracle.Name})
+	s.eventually("timestamps have passed the store's ceiling", s.after(s.now(), 4*time.Second))
+	s.eventually("a transaction commits", func() bool {
+		_, err := kvtest.Commit(s.context(), s.db, func(txn *txnkv.KVTxn) error { return txn.Set([]byte("a"), []byte("1")) })
+		return err == nil
+	})
 }
 
 func (s site) awaitLink(n *cluster.Node, words string) *client.ClusterStatus {

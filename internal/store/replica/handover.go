@@ -15,9 +15,12 @@ const (
 	// A store has lost the oracle once its own fence has been fencelessAfter behind its peers'
 	// for as long again. The second wait is for a leap of the oracle's clock.
 	fencelessAfter = time.Second
+	// A store has lost control's news once its fences have been above its ceiling for so long. That outlasts the
+	// wait for the next notice, which a leap of the oracle's clock or a pause of the store may bring about.
+	uninformedAfter = 4 * time.Second
 )
 
-// handover gives away the leaderships of a store that is stopping, slow, or cut off from the oracle.
+// handover gives away the leaderships of a store that is stopping, slow, or cut off from control.
 type handover struct {
 	*base
 	peers       *peers.Set
@@ -29,6 +32,9 @@ type handover struct {
 	// evacuateUntil ends control's order to lead nothing, and sparedUntil the exception for large commits.
 	evacuateUntil, sparedUntil time.Duration
 	fencedAt                   time.Duration // When its own fence was last about as fresh as its peers'.
+	// No client can commit here above the ceiling. uninformedSince is 0 unless the fences have passed it.
+	ceiling         timestamp.TS
+	uninformedSince time.Duration
 }
 
 // evacuate implements [Host.Evacuate].
@@ -50,12 +56,18 @@ func (ho *handover) mustShed() bool {
 	if !ho.fenceless(ho.clock.OwnFence) {
 		ho.fencedAt = ho.clock.Now
 	}
+	if ho.ceiling == 0 || ho.clock.HighestFence <= ho.ceiling {
+		ho.uninformedSince = 0
+	} else if ho.uninformedSince == 0 {
+		ho.uninformedSince = ho.clock.Now
+	}
 	return ho.mustLeave() || ho.clock.Now < ho.evacuateUntil
 }
 
 // mustLeave is mustShed for the reasons that cannot wait.
 func (ho *handover) mustLeave() bool {
-	return ho.stopping || ho.clock.Now-ho.fencedAt >= fencelessAfter
+	return ho.stopping || ho.clock.Now-ho.fencedAt >= fencelessAfter ||
+		ho.uninformedSince != 0 && ho.clock.Now-ho.uninformedSince >= uninformedAfter
 }
 
 // stop implements [Host.Stop].

@@ -90,6 +90,10 @@ func (h *Host) Fence(fence timestamp.TS) {
 	h.clock.Fences++
 }
 
+// SetCeiling takes the ceiling of the latest timeline that the store has heard of. If that stays
+// below the fences, no two-phase transaction can commit here, so the store hands over its leaders.
+func (h *Host) SetCeiling(ts timestamp.TS) { h.handover.ceiling = ts }
+
 // Bootstrap creates the cluster's first range, if this store is named in it and has
 // not yet heard of it some other way.
 func (h *Host) Bootstrap(first *pb.Range) { h.lifecycle.bootstrap(first) }

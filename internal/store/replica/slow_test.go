@@ -101,6 +101,18 @@ func TestOnlyAStoreThatKeepsLosingTimeWhileItsPeersDoNotHandsOver(t *testing.T) 
 			c.nodes[1].fenceless = true
 			c.run(3 * time.Second)
 		}, true},
+		"a leap of the oracle, and then news of it": {func(c *judged) {
+			for range 3 {
+				c.nodes[1].host.SetCeiling(c.oracle.Add(3 * time.Second))
+				c.run(time.Second)
+				c.oracle = c.oracle.Add(time.Minute)
+				c.run(2 * time.Second)
+			}
+		}, false},
+		"fences without news from control": {func(c *judged) {
+			c.nodes[1].host.SetCeiling(c.oracle)
+			c.run(uninformedAfter + 2*time.Second)
+		}, true},
 		"a stutter": {func(c *judged) {
 			for range 3 {
 				c.stall(150*time.Millisecond, 1)
