@@ -193,9 +193,12 @@ func TestARestoreThatFailsServesNobodyAndCanBeResumed(t *testing.T) {
 		t.Error("a feed was served from half a restore")
 	}
 
-	killed := r.begin("restore", "--from", dir)
-	killed.awaitLine("loading rows")
-	killed.kill()
+	await(t, "a restore that is killed before it fails by itself", func() bool {
+		killed := r.begin("restore", "--from", dir)
+		killed.awaitLine("loading rows")
+		killed.kill()
+		return !killed.ProcessState.Exited()
+	})
 	must(t, os.WriteFile(file, sound, 0o600)) // Only now, so that the command cannot have finished before a late kill.
 	last := r.begin("restore", "--from", dir)
 	last.awaitLine("restoring")

@@ -51,8 +51,11 @@ func TestASlowControlSlowsAFeedOnlyAtItsStart(t *testing.T) {
 	for _, took := range []time.Duration{200 * time.Millisecond, 350 * time.Millisecond} {
 		withLease(t, func(int64) time.Duration { return took }, func(t *testing.T, l *lease, control *tardyControl) {
 			use := new(leaseUse)
-			sendOnFor(t.Context(), l, use, 8*took)
+			first, _ := sendOnFor(t.Context(), l, use, 8*took)
 			before := control.asked.Load()
+			if first < 50 || before > 15 {
+				t.Errorf("in the time of eight answers of %s, the feed sent only %d MiB, or asked too many questions: %d", took, first, before)
+			}
 			if sent, _ := sendOnFor(t.Context(), l, use, 10*time.Second); sent < 990 || control.asked.Load()-before > 110 {
 				t.Errorf("with answers after %s, the feed sent %d of 1,000 MiB, and asked %d questions", took, sent, control.asked.Load()-before)
 			}

@@ -68,6 +68,31 @@ func (n *testNode) logWithout(other *testNode) {
 	propose(n.t.Context())
 }
 
+// stopWithTheSecondAhead returns three stopped nodes. The third lacks what write has written, and the second has the longest log.
+// After a stall the second may step down before it has logged anything more, and three new nodes are then used.
+func stopWithTheSecondAhead(t *testing.T, write func(*testNode)) []*testNode {
+	end := func(n *testNode) logEnd {
+		log, err := readLog(n.etcdDir())
+		check(t, err)
+		return log.end
+	}
+	for range 20 {
+		nodes := startThree(t)
+		first, second, third := nodes[0], nodes[1], nodes[2]
+		third.stop()
+		write(first)
+		second.checkHold()
+		second.logWithout(first)
+		second.stop()
+		if end(second).compare(end(first)) > 0 {
+			return nodes
+		}
+		t.Log("the second node has not got ahead")
+	}
+	t.FailNow()
+	return nil
+}
+
 func TestANodeThatLagsDoesNotCopyDamageAndOutvoteTheSoundOne(t *testing.T) {
 	t.Parallel()
 	for name, write := range map[string]func(*testNode){
@@ -76,14 +101,9 @@ func TestANodeThatLagsDoesNotCopyDamageAndOutvoteTheSoundOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			nodes := startThree(t)
-			spoilt, sound, lagging := nodes[0], nodes[1], nodes[2]
-			lagging.stop()
-			write(spoilt)
-			sound.checkHold()
 			// An entry that only the sound node has makes it the first leader. The lead then passes to the damaged one, as the third starts.
-			sound.logWithout(spoilt)
-			sound.stop()
+			nodes := stopWithTheSecondAhead(t, write)
+			spoilt, sound := nodes[0], nodes[1]
 			spoilt.loseHold()
 			startAll(nodes...)
 			for _, n := range nodes {
