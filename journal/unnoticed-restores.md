@@ -26,7 +26,8 @@ Control [shows each store the tag of its latest report](bugs/control-ignored-a-f
 |---|---|
 | Control records the tag with the count | This should pass the marked test once the record is written. But it still misses the reports of control's last second, and the store votes and acknowledges before its first notice, which is when it can do harm |
 | Peers echo tags on every frame | This changes the busiest path between stores, and still misses a peer that has restarted |
-| A store joins again after every pause | Only a clock could show the pause, and a machine's clocks are restored with it. Two stores that pause together would also wait for each other, as after a restart |
+| A store joins again after every pause | A machine's clocks are restored with it. The next fence would show a gap, but so does a partition, and the store may have voted by then. Two stores that pause together would also wait for each other, as after a restart |
+| A store joins again when its hypervisor's generation id changes | This could tell a restore from a pause, but only on hypervisors that have such an id, and it would have to be checked before each answer |
 
 A false alarm here makes a sound store give up its disk. Our first rule for this case did that to all three stores of a cluster.
 To restart the node before its machine is connected turns the case into an old disk, which the fault model covers.
