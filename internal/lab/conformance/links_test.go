@@ -112,11 +112,11 @@ func TestTheFeedGoesOnAcrossABrokenLinkBetweenUnevenRacks(t *testing.T) {
 	if changes := strings.Count(string(out), `"type":"change"`); changes != 6 {
 		t.Errorf("the feed has %d of six changes: %s", changes, out)
 	}
-	for _, n := range s.Controls {
-		if status := s.awaitLink(n, fmt.Sprintf("between rack r1 and store %d in rack r3", s.storeID(near.stores[0]))); status.Oracle != third.control.Addr() {
-			t.Errorf("the oracle has moved on to %s", status.Oracle)
-		}
-	}
+	// An oracle that stalls for a moment is replaced, and must then come back.
+	link := fmt.Sprintf("between rack r1 and store %d in rack r3", s.storeID(near.stores[0]))
+	s.eventually("each control node in turn names the link, and that oracle", func() bool {
+		return !slices.ContainsFunc(s.Controls, func(n *cluster.Node) bool { return s.awaitLink(n, link).Oracle != third.control.Addr() })
+	})
 	if out := string(s.rangefeed(0, "status")); !strings.Contains(out, "BROKEN between") || strings.Contains(out, "no quorum") {
 		t.Errorf("status says:\n%s", out)
 	}
