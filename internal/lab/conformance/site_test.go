@@ -209,9 +209,10 @@ type status struct {
 func (s site) status() status {
 	s.Helper()
 	var r reply
-	s.eventually("control has a quorum", func() bool {
+	s.eventually("control has a quorum and an oracle", func() bool {
 		r = s.call(s.control, "GET /v1/status")
-		return r.status != http.StatusServiceUnavailable || !strings.Contains(r.Error.Message, "quorum of control nodes")
+		electing := strings.Contains(r.Error.Message, "quorum of control nodes") || strings.Contains(r.Error.Message, "there is no oracle")
+		return r.status != http.StatusServiceUnavailable || !electing
 	})
 	return decode[status](r)
 }
