@@ -201,15 +201,10 @@ func (s *server) rebuild(ctx context.Context, plan *rebuild.Plan) error {
 		return err
 	}
 	s.node.Log.Warn("rebuilding control from the stores", "cluster", s.quorum.ClusterID(), "parent", plan.Parent, "lost_stores", plan.Missing)
-	err = s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+	return s.roster.Update(ctx, func(r *pb.RosterRecord) error {
 		if roster.LastID(r) == 0 {
 			proto.Merge(r, plan.Roster)
 		}
 		return nil
 	})
-	for err == nil && errors.Is(s.serving(), errVersionUnsynced) {
-		sleep.For(ctx, watchInterval)
-		err = ctx.Err()
-	}
-	return err
 }

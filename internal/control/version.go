@@ -19,15 +19,21 @@ func (s *server) clusterVersion() version.Cluster {
 	return roster.ClusterVersion(s.roster.Local(), s.node.Version.Supports())
 }
 
+// syncVersion brings the node's directory to the recorded version.
+func (s *server) syncVersion() error {
+	if s.roster.Local().ClusterVersion == 0 {
+		return nil // Until the peers have admitted the node, its directory stays as it was.
+	}
+	return s.node.Version.Raise(s.clusterVersion())
+}
+
 // followVersion keeps the node's directory at the recorded version, until ctx ends.
 // It returns an error if the disk fails, or if this binary does not support that version.
 func (s *server) followVersion(ctx context.Context) error {
 	for {
 		news := s.nextNews()
-		if s.roster.Local().ClusterVersion != 0 { // Until the peers have admitted the node, its directory stays as it was.
-			if err := s.node.Version.Raise(s.clusterVersion()); err != nil {
-				return err
-			}
+		if err := s.syncVersion(); err != nil {
+			return err
 		}
 		select {
 		case <-news:
