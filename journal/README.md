@@ -39,11 +39,13 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sequenced-at-size](sequenced-at-size.md): 400 and 1,000 stores on separate machines, three bugs that they found, and an overload that is still open.
 - [tracing-the-tail](tracing-the-tail.md): what each checkpoint waited for, a store that capture misses, and what keeps a large cluster busy.
 - [thrifty-stores](thrifty-stores.md): why a calm store of a large cluster runs on one core.
+- [fewer-turns](fewer-turns.md): what woke 100 stores, a cadence for large clusters, and charging a turn for its work.
 - [quiet-cluster](quiet-cluster.md): what an idle store did, and why less is safe.
 
 ## Control
 
 - [oracle](oracle.md): timestamps that a quorum confirms, with no lease.
+- [the-oracles-tally](the-oracles-tally.md): how many commits the oracle can stamp, and why cache misses set that.
 - [placement](placement.md): copysets, and scattering 150,000 ranges.
 - [control-disks](control-disks.md): who may vote after a restart with an empty or old disk.
 - [broken-links](broken-links.md): why repair goes by every node's word, when the oracle makes way, and how the link is named.
@@ -120,6 +122,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [permits-and-upgrades](permits-and-upgrades.md): why permits never expire, and what a rolling upgrade costs.
 - [ready-through-hand-overs](ready-through-hand-overs.md): why several roll calls add up to `ready`.
 - [copied-directories](copied-directories.md): birth times, a restored cluster's new id, and declared losses.
+- [unnoticed-restores](unnoticed-restores.md): why two restores that could be noticed are not.
 - [online-backup](online-backup.md): a backup's files, why the command drives the stores, and why a restore goes through Raft.
 - [import](import.md): why an import checks the whole file first, and resumes without a file of progress.
 
@@ -138,6 +141,10 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [hostile-writers](hostile-writers.md): checking promise 12, and a limit on time that a busy machine cannot break.
 - [verify](verify.md): the runs under load and faults, and what they found.
 - [checking-the-promises](checking-the-promises.md): every promise held to a record of what clients saw, and which ones broke.
+- [checking-the-procedures](checking-the-procedures.md): upgrades, restores, switchovers, recoveries, the new sinks and shared scans, held to a record of what clients saw.
+- [planted-bugs](planted-bugs.md): which test caught each planted bug.
+- [past-runs](past-runs.md): the figures of older builds, with the full reports in [runs/](runs).
+- [thirty-minutes](thirty-minutes.md): why two long runs on full stores failed, and what a build with cgo costs in memory.
 - [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
 - [races-and-planted-bugs](races-and-planted-bugs.md): the race detector, the planted bugs, fuzzing and fresh seeds, once more after the fixes.
 - [hunts](hunts.md): what independent testers have found in each part, and their leads.
