@@ -1,0 +1,57 @@
+# Finding the tests that fail rarely
+
+**The problem.** CI failed three times in three, each time in another test that had passed before. Tests that each fail rarely add up when there are two thousand.
+
+## Method
+
+We compiled each package's tests once, and ran them for 100 minutes on ten shared cores, with their data in memory. Packages mostly took two to four times as long as in CI.
+
+| Way | What it found |
+|---|---|
+| Single tests, the cheapest first, up to 300 times each with 2, 4 or 32 threads: 220,000 runs | Only the stalled feed |
+| The race detector, on the packages that need no cluster, except the long tests of `replica` and `placement` | Nothing |
+| Whole packages, with the test's process stopped for 20 to 250 ms several times a second | Only the stalled feed |
+| Whole packages, several at once | Most failures below |
+| The same, with three in ten of their processes stopped for 0.1 to 0.8 s every two seconds | Tests that assume a steady leader, and the wrong answer at the horizon |
+
+We had expected most from the cheap tests, and they were sound. The failures were in tests of a second or more, which a run of the cheapest first reaches last.
+Stopping processes costs no CPU, so start with that next time. Once it seems to have woken a store that a test had paused, which failed that test.
+
+## Faults of the product
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestCollectedGarbageLeavesTheDisk` | A follower that lagged made one log file of 41 MiB. A file keeps its size when it is reused, and the one with the last record outlasts a collection | A file of over three times the usual size is not reused |
+| `TestKeysOverHTTP` | A request whose read the horizon had overtaken got 422, which says not to send it again | It gets 503 |
+
+For the first we had suspected the engine's pause in rewriting values, and then the journal. A list of the files settled it.
+
+## Faults of the tests
+
+| Test | What it assumed | What it does now |
+|---|---|---|
+| `TestAStalledFeedSendsNothingOfWhatARestoreHasLost` | That its 32 MiB take many batches. Its cursor made batches of up to 20 MiB, where a real one makes about 1 MiB at most | One change in each batch |
+| `TestAStoppedClusterOfEachReleaseOpensWhole` | That 400 commands take under three minutes | Bounds each command |
+| `TestTheHarshScenariosPlayAndAreChecked` | That a deed gets going within a window of two seconds | Deeds take their first step however late |
+| Three tests of a narrow link | That 20 s are enough | Count the bytes, and allow a copy for each new leader |
+| `TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted` | That a commit survives a sudden rise in distance | Prepares with the usual helper |
+| `TestAdmin` | That no store is found slow or loses its leaders during a scatter | Exempts a slow store, and scatters again only after signs of a stall |
+| `TestTheFeedGoesOnAcrossABrokenLinkBetweenUnevenRacks` | That the oracle never stalls for 400 ms | Waits for it to come back. The package's `status` waits out control's elections |
+| `TestControlComesUpFromCopiesTakenOneAfterAnother` | That the stores write nothing between the two copies | Kills them first |
+| `TestAStoresEarlierProcessHasNoSayInTheTimelineOfItsSuccessor` | That a join of two seconds never takes three | Joins as a store does |
+| `TestANodeThatLagsDoesNotCopyDamageAndOutvoteTheSoundOne` | That a node stops within an election timeout | Proposes all through the stop. Our first fix started the node again, which then waited for the third |
+| Four tests that damage a running etcd | That no commit moves the page meanwhile | Hold commits back |
+
+The stalled feed had been put down to load, first to [a slow answer from control](bugs/one-slow-answer-let-a-stalled-feed-send-on.md) and then by us to a node that falls behind.
+Printing each batch's size showed that it depended on the seed. It failed 7 runs of 90 before the fix, and none of 320 after. So replay a failure's seed before blaming the machine.
+
+## What is left
+
+These failed once each, when their processes were stopped or had a small part of a core. We did not change them.
+
+- `TestOurWriterCommitsWithARoundTripOf300Milliseconds` has one try, which a stall can have rolled back. So has `large-split` among the harsh scenarios.
+- `TestTheRunbooksUpgradeHasAWayBackUntilItIsFinalized` is refused if a control node misses the roll call.
+- `TestConcurrentRequestsOnFewRangesAllTakeEffect` fails if there is no oracle for three seconds.
+- `TestRefusalsAfterTheDeathOfACaptureNodeDoNotWaitForEachOther` and `TestStoresCanJoinAndRestartAfterManyDisksHaveBeenReplaced` give a crowd of calls 50 and 20 s. Starved control nodes did not get through those.
+
+A test that is marked as a known bug cannot fail by passing. It does fail if it ends with another symptom than its own.
