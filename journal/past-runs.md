@@ -571,3 +571,43 @@ Each store held 1 GB of random values with `--memory 512MiB` and no page cache. 
 | Backup with no limit | 24 MB/s | 289 ms |
 | Restore of rows | 92 MB/s of replicas, or 51 over the whole command | |
 | Replay of the log, which had only 19,000 changes | 33,000 changes/s that it leads | |
+
+## Before and after fewer turns
+
+These runs alternated on 32 cores, to check [the last change to the store's pacing](fewer-turns.md). Every history was clean. The host took 76 to 617 core-seconds from the runs with a star.
+
+| | Lag p99 | Commit p99 | Stores' µs a commit |
+|---|---|---|---|
+| 50,000 a second for 60 s, before (`05089150`) | 78\*, 41, 40 | 1,702\*, 72, 55 | 322\*, 318, 315 |
+| … after (`a93a01c6`) | 35, 29, 27 | 51, 43, 45 | 300, 294, 298 |
+| The reference load for 15 s, before | 378\*, 10.0, 7.6 | 16,480\*, 22, 18 | 4,925\*, 537, 483 |
+| … after (`62873016`) | 25\*, 10.2, 7.7 | 45\*, 29, 20 | 528\*, 464, 422 |
+
+An earlier run of nearly the new code, on a busy host, committed only 22,000 of 50,000 a second.
+Some hours before, three runs of 60 s at the reference load had a lag p99 of 10.5 (7.9–13.4) and cost 586 µs (524–595), against 86 (67–225) and 778 (716–779) for `ee6a5eae`.
+
+## Earlier runs beside the peers
+
+| | Transactions/s | Commit p50 | Commit p99 | Event p50 | Event p99 | Servers' CPU | Clients' CPU |
+|---|---|---|---|---|---|---|---|
+| Rangefeed, commit order | 5,000 | 7.4 (7.3–7.5) | 11.1 (10.5–11.6) | 9.2 (9.1–9.3) | 13.3 (12.2–14.5) | 543 (535–550) | 189 (185–191) |
+| MongoDB 7.0 change stream, nudged | 30 | 14.6 (14.1–15.3) | 17.5 (17.0–17.9) | 22.3 (21.5–22.5) | 27.9 (26.6–29.0) | 136,056 (136,056–136,778) | 6,556 (6,333–6,556) |
+| etcd 3.7 watch, three members | 5,000 | 2.9 (2.9–3.1) | 7.7 (7.2–8.7) | 2.8 (2.8–3.1) | 7.6 (7.1–8.5) | 303 (295–317) | 87 (85–91) |
+| PostgreSQL 15 logical replication | 5,000 | **0.68** (0.66–0.74) | **2.1** (1.6–2.4) | **0.73** (0.71–0.81) | **2.3** (1.8–3.3) | **107** (104–113) | **76** (75–77) |
+
+The first two rows alternated at commit `9e126661`. Each was the only load on a new cluster and was measured for 2 s, so MongoDB's p99 is the slowest of 60 transactions.
+The other two rows are from an earlier run (`56dcc19`), and were measured for 4 s.
+
+500,000 changes, to one Go consumer, from the page cache. These figures are of older code (`56dcc19`), and MongoDB was not in that run.
+
+| | Thousand changes/s | Servers' CPU | Client's CPU |
+|---|---|---|---|
+| Rangefeed, from capture's log | **3,460** (3,026–4,143) | 0.74 (0.65–0.89) | 0.57 (0.53–0.64) |
+| Kafka 4.4, one partition | 2,408 (2,238–2,953) | **0.14** (0.13–0.18) | **0.52** (0.36–0.54) |
+| PostgreSQL, decoding in a query¹ | 450 (422–461) | 1.6 (1.5–1.6) | 1.1 (1.0–1.4) |
+| Rangefeed, from the stores | 225 (219–246) | 18.3 (17.6–19.6) | 0.64 (0.60–0.74) |
+| etcd watch | 174 (93–215) | 6.4 (6.2–14.0) | 1.5 (1.2–3.3) |
+| PostgreSQL logical replication | 97 (97–98) | 10.3 (10.2–10.3) | 9.2 (8.8–9.5) |
+
+¹ Added afterwards, and measured in three runs of its own on the same kind of machine (`bc67487`). In those, the
+replication stream did 102 (101–107).
