@@ -68,3 +68,10 @@ An earlier run had failed promise 10: after a flood, one plain HTTP reader staye
   Held to 550 events a second, that reader had not got through 21,000 changes after 90 s. With the documented rule it took 38 s, and `curl` with no limit took 0.34 s.
 
 Both are mended, with the same limit and workload. We nearly stopped there. But the Python and Java clients count heartbeats in much the same way, and trying the first on a slow link gave the second bug above.
+
+## After the last fixes
+
+We repeated the whole check at 3e56d612, with 64,406 commits and 322 faults. No answer was wrong, and ten of the twelve parts passed.
+
+- **In the switchover, one `rangefeed tail` gave up at its start,** while two control nodes were restarting in turn. It said that no capture node answered, though the nodes were up and waiting for control. That message misleads, and is unchanged.
+- **The upgrade after a crash never began,** because a control node of `ee6a5eae` died while the drill had it frozen. The shell that had started the drill ended at about that time, which sends frozen processes SIGHUP. With its shell kept alive, that part passed.

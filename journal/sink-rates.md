@@ -159,3 +159,14 @@ the one goroutine that writes to a broker. Three runs each, the first on a cold 
 | None | 464,000, 620,000, 605,000 | 2.1 |
 
 So the default is none, as it is for Kafka's own producer, and `--compression` trades rate for the broker's disk.
+
+## Beside the first release
+
+We drained one backlog of 600,000 typed updates with previous values, with each build in turn, four times. The figures are the whole process's µs a change, on a busy machine.
+Each run took 21 to 34 s, so the sinks often waited, which probably costs more CPU for each change.
+
+| `ee6a5eae`, JSON | JSON now | Avro |
+|---|---|---|
+| 31.9, 27.6, 29.9, 33.7 | 19.8, 17.7, 19.0, 20.8 | 11.7, 11.0, 11.4, 12.5 |
+
+So JSON is 1.6 times as fast as it was. Two more runs of Iceberg's `BenchmarkChanges` gave 69,700 and 68,200. None of these has been measured on a quiet machine.
