@@ -30,4 +30,5 @@ Four stores have not run for 30 minutes with cores to spare.
 ## A build with cgo takes twice the memory
 
 By mistake, one run on 32 cores used plain `go build`. Its stores had `--memory 512MiB`, and grew from 783 to 1,112 MiB in four minutes.
-With cgo, Pebble takes its cache and memtables from C, where Go's limit does not count them. We infer that this is the cause. The documented builds for Linux turn cgo off.
+With cgo, Pebble takes its cache and memtables from C, where Go's limit does not count them. We infer that this is the cause. The documented builds for Linux turn cgo off, and such a build then took 468 to 524 MiB.
+The run with cgo also had a busy host. Its snapshot read 66 MB/s for each store, its replay ran at 2.9 times the live rate, and its worst window had a lag p99 of 24 ms. Its backup and restore were as fast as the later ones.
