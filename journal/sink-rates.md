@@ -169,4 +169,5 @@ Each run took 21 to 34 s, so the sinks often waited, which probably costs more C
 |---|---|---|
 | 31.9, 27.6, 29.9, 33.7 | 19.8, 17.7, 19.0, 20.8 | 11.7, 11.0, 11.4, 12.5 |
 
-So JSON is 1.6 times as fast as it was. Two more runs of Iceberg's `BenchmarkChanges` gave 69,700 and 68,200. None of these has been measured on a quiet machine.
+So JSON is 1.6 times as fast as it was. Two more runs of Iceberg's `BenchmarkChanges` gave 69,700 and 68,200. On a quiet machine with 32 cores it gave 87,600, 78,900 and 80,500.
+There `ee6a5eae` took 28 to 29 µs a change, and 61 to 88 s for the backlog. Our limit of time was too short for the present Kafka sink's two runs after Iceberg's, so it has no quiet figure.
