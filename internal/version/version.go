@@ -1,7 +1,7 @@
 // Package version says which formats the nodes of a cluster use, on the network and on disk.
 //
 // One number, the cluster version, stands for all of those formats. Control keeps the active version.
-// A binary supports its newest version and the one before, so the nodes of two successive releases can
+// A binary supports every version that the release before it did, so the nodes of two successive releases can
 // work together. Consumers and writers take no part in this: their protocols only gain fields.
 //
 // # Invariants
@@ -34,9 +34,11 @@ const (
 	First
 	// Sequenced adds sequenced commits: their locks, signatures and entries, and the stores' sessions with the oracle.
 	Sequenced
+	// Recorded adds records of facts that earlier versions infer, such as what a cluster has lost or taken over from another.
+	Recorded
 
 	// Latest is the newest version that this binary supports.
-	Latest = Sequenced
+	Latest = Recorded
 )
 
 // A Range is the versions from Oldest to Newest, inclusive.
@@ -51,7 +53,7 @@ func Supported() Range {
 	if poseAs == "previous" {
 		newest--
 	}
-	return Range{max(First, newest-1), newest}
+	return Range{First, newest}
 }
 
 // poseAs is set by the linker, only for tests of upgrades. They need a build that stands for the previous release.
