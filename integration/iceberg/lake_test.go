@@ -71,7 +71,23 @@ func startLake(t testing.TB) *lake {
 }
 
 // spark returns a statement's rows, with bars between the columns.
-func (l *lake) spark(t testing.TB, statement string) (rows []string) {
+func (l *lake) spark(t testing.TB, statement string) []string {
+	t.Helper()
+	rows := l.ask(t, statement)
+	if len(rows) == 1 && strings.HasPrefix(rows[0], "error: ") {
+		t.Fatal(statement, ": ", rows[0])
+	}
+	return rows
+}
+
+func (l *lake) sparkFails(t testing.TB, statement, words string) {
+	t.Helper()
+	if rows := l.ask(t, statement); len(rows) != 1 || !strings.HasPrefix(rows[0], "error: ") || !strings.Contains(rows[0], words) {
+		t.Errorf("%s gives %q, want an error with %q", statement, rows, words)
+	}
+}
+
+func (l *lake) ask(t testing.TB, statement string) (rows []string) {
 	t.Helper()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -79,8 +95,6 @@ func (l *lake) spark(t testing.TB, statement string) (rows []string) {
 	if err := l.answers.Decode(&rows); err != nil {
 		log, _ := os.ReadFile(l.log)
 		t.Fatalf("Spark has ended: %v\n%s", err, log)
-	} else if len(rows) == 1 && strings.HasPrefix(rows[0], "error: ") {
-		t.Fatal(statement, ": ", rows[0])
 	}
 	return rows
 }

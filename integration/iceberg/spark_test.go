@@ -16,6 +16,7 @@ func TestSpark(t *testing.T) {
 	run("SeesAnEditOnceAllPartitionsHaveMadeIt", edits)
 	run("FindsDeadLettersAndNothingThatIsWithheld", lettersAndMasks)
 	run("CannotMakeTheTableDifferFromTheStoreForLong", otherWriter)
+	run("ReadsAnEarlierStateRightlyOrNotAtAll", taggedStates)
 }
 
 func everyType(t *testing.T, s site) {
@@ -51,7 +52,7 @@ func edits(t *testing.T, s site) {
 	s.commit(t, rows)
 	first, second := file(`amount: "decimal(5,1)", note: text`), file(`miles: bigint, amount: "decimal(20,3)"`)+`, more: {prefix: more/}`
 	s.sink(t, "edits", first, "", "--partition", "0/2")
-	same(t, s.spark(t, "SELECT count(*) FROM edits.e"), "0")
+	s.sparkFails(t, "SELECT count(*) FROM edits.e", "still-being-loaded")
 	s.sink(t, "edits", first, "", "--partition", "1/2")
 	s.commit(t, map[string]string{"e/1": "", "e/2": "", "e/3": "", "e/4": ""})
 
@@ -81,6 +82,7 @@ func lettersAndMasks(t *testing.T, s site) {
 	same(t, s.spark(t, "SELECT key, n, value, misfit IS NOT NULL FROM masks.m ORDER BY 1"),
 		`m/1|1|{"n":1,"card":"****"}|False`, `m/3|None|{"n":0.5}|True`, `m/4|None|{"status":"x"}|False`)
 	same(t, s.spark(t, letters), `["m/3","m/3/child"]`)
+	same(t, s.ClickHouse(t, "masks", "masks_progress", "SELECT sink_partition FROM t WHERE dead_letters NOT IN ('', '[]')"), "0")
 
 	s.sink(t, "masks", wide, `refuses key "m/4"`, secret)
 	s.sink(t, "masks", narrow, "", secret) // The edit has changed nothing.

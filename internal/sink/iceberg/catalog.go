@@ -57,6 +57,8 @@ func hasStatus(err error, statuses ...int) bool {
 	return ok && slices.Contains(statuses, answer.status)
 }
 
+func isConflict(err error) bool { return hasStatus(err, http.StatusConflict) }
+
 // connect logs in and asks for the catalog's settings.
 func connect(ctx context.Context, cfg Config, keys *credentials.Credentials) (*catalog, error) {
 	c := &catalog{cfg: cfg, keys: keys, client: &http.Client{Transport: cfg.Transport, Timeout: catalogTimeout}, properties: map[string]string{}}
@@ -175,31 +177,32 @@ func (c *catalog) ensure(ctx context.Context, name string, fields []parquet.Fiel
 	if hasStatus(err, http.StatusNotFound) {
 		err = c.call(ctx, c.base+"/namespaces", object{"namespace": strings.Split(c.cfg.Namespace, ".")}, &object{})
 	}
-	if err != nil && !hasStatus(err, http.StatusConflict) {
+	if err != nil && !isConflict(err) {
 		return nil, err
 	}
 	fields = slices.Clone(fields)
 	for i := range fields {
 		fields[i].ID = i + 1
 	}
-	var t loaded
-	err = c.call(ctx, c.tables(), object{"name": name, "schema": schemaOf(0, fields), "properties": object{
-		"format-version": "2", ownerProperty: owner, "write.metadata.delete-after-commit.enabled": "true",
-	}}, &t)
-	if hasStatus(err, http.StatusConflict) { // Another partition has just made it.
-		return c.mustLoad(ctx, name)
+	properties := object{"format-version": "2", ownerProperty: owner}
+	err = c.call(ctx, c.tables(), object{"name": name, "schema": schemaOf(0, fields), "properties": properties}, &object{})
+	if err != nil && !isConflict(err) {
+		return nil, err
 	}
-	return &t, err
+	return c.mustLoad(ctx, name) // Another partition may just have made it, whatever the answer was.
 }
 
-// update fails with a conflict if the table has had another snapshot since it was loaded as from.
-func (c *catalog) update(ctx context.Context, name string, from *loaded, updates []object) error {
-	var current any
-	if s := from.current(); s != nil {
-		current = s.ID
+// reload fails if the table is gone, or if another has taken its name.
+func (c *catalog) reload(ctx context.Context, s *storage) (*loaded, error) {
+	t, err := c.mustLoad(ctx, s.table)
+	if err == nil && t.Metadata.UUID != s.uuid {
+		return nil, fmt.Errorf("the table %s.%s has been replaced by another", c.cfg.Namespace, s.table) // The next connection says what to do.
 	}
-	return c.call(ctx, c.tables()+"/"+name, object{"updates": updates, "requirements": []object{
-		{"type": "assert-table-uuid", "uuid": from.Metadata.UUID},
-		{"type": "assert-ref-snapshot-id", "ref": "main", "snapshot-id": current},
-	}}, &struct{}{})
+	return t, err
+}
+
+// update returns the table as a change has left it.
+func (c *catalog) update(ctx context.Context, name string, with *change) (*loaded, error) {
+	var t loaded
+	return &t, c.call(ctx, c.tables()+"/"+name, object{"updates": with.updates, "requirements": with.requirements}, &t)
 }

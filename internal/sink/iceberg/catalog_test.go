@@ -1,15 +1,19 @@
 package iceberg
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
@@ -22,6 +26,9 @@ type fakeCatalog struct {
 	tables    map[string]*loaded
 	token     string      // What a request must bear, if anything.
 	fails     func() bool // Asked before a request takes effect, and again before it is answered.
+	keepsGaps bool        // Whether it leaves the history uncut when a snapshot is removed, as SeaweedFS does.
+	// beforeExpiry is called with the lock held, before an update that removes a snapshot.
+	beforeExpiry func(t *loaded, id int64)
 }
 
 func startCatalog(t *testing.T) *fakeCatalog {
@@ -67,6 +74,9 @@ func (c *fakeCatalog) answer(r *http.Request) any {
 			SchemaID int     `json:"schema-id"`
 			ID       int64   `json:"snapshot-id"`
 			IDs      []int64 `json:"snapshot-ids"`
+			Ref      string  `json:"ref-name"`
+			Type     string
+			Updates  map[string]string
 		}
 		Requirements []snapshot
 	}
@@ -83,29 +93,63 @@ func (c *fakeCatalog) answer(r *http.Request) any {
 		t = &loaded{Config: map[string]string{"s3.access-key-id": request.Name, "s3.secret-access-key": "vended", "s3.region": "here"}}
 		m := &t.Metadata
 		m.Format, m.Location, m.Properties, m.Schemas, m.LastColumn = 2, c.root+"/"+request.Name, request.Properties, []schema{request.Schema}, len(request.Schema.Fields)
+		m.UUID, m.Refs = rand.Text(), map[string]ref{}
 		c.tables[request.Name] = t
+		store(t)
 	case t == nil:
 		return http.StatusNotFound
 	case len(request.Updates) > 0 && request.Requirements[1].ID != t.Metadata.CurrentSnapshot:
 		return http.StatusConflict
 	}
 	for _, u := range request.Updates {
-		version, _ := versionOf(t.MetadataLocation)
-		t.MetadataLocation = fmt.Sprintf("v%d.metadata.json", version+1)
+		if len(u.IDs) > 1 { // As in Iceberg 1.8.
+			return http.StatusInternalServerError
+		} else if len(u.IDs) == 1 && c.beforeExpiry != nil {
+			c.beforeExpiry(t, u.IDs[0])
+		}
+	}
+	for _, u := range request.Updates {
 		switch m := &t.Metadata; u.Action {
 		case "add-schema":
 			m.Schemas = append(m.Schemas, u.Schema)
 		case "set-current-schema":
 			m.CurrentSchema = u.SchemaID
+		case "set-properties":
+			maps.Copy(m.Properties, u.Updates)
 		case "add-snapshot":
 			m.Snapshots, m.LastSequence = append(m.Snapshots, u.Snapshot), u.Snapshot.Sequence
 		case "set-snapshot-ref":
-			m.CurrentSnapshot = u.ID
+			if m.Refs[u.Ref] = (ref{Snapshot: u.ID, Type: u.Type}); u.Ref == mainBranch {
+				m.CurrentSnapshot, m.SnapshotLog = u.ID, append(m.SnapshotLog, logEntry{u.ID})
+			}
 		case "remove-snapshots":
-			m.Snapshots = slices.DeleteFunc(slices.Clone(m.Snapshots), func(s snapshot) bool { return slices.Contains(u.IDs, s.ID) })
+			m.Snapshots = slices.DeleteFunc(m.Snapshots, func(s snapshot) bool { return s.ID == u.IDs[0] })
+			maps.DeleteFunc(m.Refs, func(_ string, r ref) bool { return r.Snapshot == u.IDs[0] })
+			if at := slices.Index(m.SnapshotLog, logEntry{u.IDs[0]}); at >= 0 && c.keepsGaps {
+				m.SnapshotLog = slices.Delete(m.SnapshotLog, at, at+1)
+			} else {
+				m.SnapshotLog = m.SnapshotLog[at+1:]
+			}
 		}
 	}
+	if len(request.Updates) > 0 {
+		store(t)
+	}
 	return t
+}
+
+// store gives a table its next metadata file, which it writes only in a directory.
+func store(t *loaded) {
+	m, version := &t.Metadata, 0
+	if t.MetadataLocation != "" {
+		_, _ = fmt.Sscanf(path.Base(t.MetadataLocation), "%d-", &version)
+		m.MetadataLog = append(m.MetadataLog[max(0, len(m.MetadataLog)-4):], earlierFile{t.MetadataLocation})
+	}
+	t.MetadataLocation, m.LastUpdatedMs = fmt.Sprintf("%s/metadata/%05d-%s.metadata.json", m.Location, version+1, rand.Text()), time.Now().UnixMilli()
+	if file, local := strings.CutPrefix(t.MetadataLocation, "file://"); local {
+		data, _ := json.Marshal(m)
+		_, _ = os.MkdirAll(path.Dir(file), 0o700), os.WriteFile(file, data, 0o600) // A test that needs the file fails without it.
+	}
 }
 
 func TestLogsInAndUsesEachTablesOwnKeys(t *testing.T) {

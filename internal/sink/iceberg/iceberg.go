@@ -22,12 +22,14 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -121,7 +123,7 @@ func (d *Destination) Needs() sink.Needs {
 
 // Open implements sink.Destination. It creates nothing, which is left to the first commit.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
-	w := &writer{Destination: d, session: s}
+	w := &writer{Destination: d, session: s, strays: map[string]client.Change{}}
 	w.life, w.end = context.WithCancel(context.WithoutCancel(ctx))
 	if err := w.open(ctx); err != nil {
 		w.Close()
@@ -142,9 +144,7 @@ func (w *writer) open(ctx context.Context) (err error) {
 	}
 	t, err := w.catalog.load(ctx, w.progressName())
 	if err == nil && t != nil {
-		if err = w.openLog(t); err == nil {
-			w.last, err = w.readLast(ctx)
-		}
+		w.last, err = w.openLog(ctx, t)
 		if shown := t.current().commit(); err == nil && shown > w.last.Number {
 			err = w.progress.damaged(w.log.Path(shown), os.ErrNotExist)
 		}
@@ -164,7 +164,17 @@ func (w *writer) open(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return cmp.Or(w.session.Admit(w.own().Progress), w.checkSiblings())
+	return cmp.Or(w.session.Admit(w.own().Progress), w.checkSiblings(), w.eachTable(w.checkEdit))
+}
+
+// checkEdit refuses an edit that would spoil a tag, while the tables file can still be changed back.
+func (w *writer) checkEdit(t *table) error {
+	if t.storage == nil {
+		return nil
+	}
+	fields := slices.Clone(t.fields)
+	assignIDs(fields, w.last.Columns[t.Name], t.found)
+	return t.found.Metadata.checkTagsKeepColumns(t.table, fields)
 }
 
 // judge makes a refusal fatal unless the catalog has worked, since a flag is then probably wrong.

@@ -39,6 +39,8 @@ func put(ts client.Timestamp, key, value string) client.Change {
 	return client.Change{TS: ts, Key: []byte(key), Value: []byte(value), Delete: value == ""}
 }
 
+func refuseAll(_ client.Change, reason error) error { return reason }
+
 // A hand drives one partition.
 type hand struct {
 	*writer
@@ -87,7 +89,10 @@ func (h *hand) apply(checkpoint client.Timestamp, changes ...client.Change) erro
 }
 
 func (c *fakeCatalog) table() (t *loaded) {
-	c.change(func() { t = new(*cmp.Or(c.tables["kv"], &loaded{})) })
+	c.change(func() {
+		data, _ := json.Marshal(cmp.Or(c.tables["kv"], &loaded{}))
+		_ = json.Unmarshal(data, &t)
+	})
 	return t
 }
 
@@ -205,7 +210,7 @@ func TestASweepKeepsJustWhatReadersMayNeed(t *testing.T) {
 	}
 	must(t, h.open())
 	h.close()
-	if _, err := os.Stat(abandoned[0]); err == nil || c.table().snapshot(first.ID) != nil {
+	if _, err := os.Stat(abandoned[0]); err == nil || c.table().Metadata.snapshot(first.ID) != nil {
 		t.Errorf("a file that was never committed (%v) or the first snapshot is still there", err)
 	}
 	expect(t, first, map[string]string{"a": "1"}) // A query may be reading it.
@@ -216,7 +221,7 @@ func TestASweepKeepsJustWhatReadersMayNeed(t *testing.T) {
 	for _, s := range c.table().Metadata.Snapshots {
 		expect(t, &s, map[string]string{"a": "2"})
 	}
-	if left := c.files(t, "*/*data/*"); len(left) > 35 {
+	if left := append(c.files(t, "*/data/*"), c.files(t, "*/metadata/*.avro")...); len(left) > 35 {
 		t.Errorf("%d files are left: %q", len(left), left)
 	}
 }

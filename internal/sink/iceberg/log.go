@@ -17,13 +17,19 @@ const maxRaces = 100
 
 func (w *writer) progressName() string { return catalogName(w.session.Name) + progressSuffix }
 
-func (w *writer) openLog(t *loaded) (err error) {
+// openLog returns the last record.
+func (w *writer) openLog(ctx context.Context, t *loaded) (last record, err error) {
 	if err := w.checkOwner(w.progressName(), t); err != nil {
-		return err
+		return last, err
 	}
-	w.progress, err = w.catalog.storageOf(w.progressName(), t)
+	if w.progress, err = w.catalog.storageOf(w.progressName(), t); err != nil {
+		return last, err
+	}
 	w.log = objects.Sequence{Store: w.progress, Directory: dataDirectory, Suffix: ".parquet"}
-	return err
+	if last, err = w.readLast(ctx); err != nil {
+		return last, err
+	}
+	return last, w.checkIdentity(last, w.progressName(), t)
 }
 
 // createTables makes those that the catalog lacks.
@@ -31,7 +37,7 @@ func (w *writer) createTables(ctx context.Context) error {
 	if w.progress == nil {
 		t, err := w.catalog.ensure(ctx, w.progressName(), progressFields, w.session.Name)
 		if err == nil {
-			err = w.openLog(t)
+			_, err = w.openLog(ctx, t)
 		}
 		if err != nil {
 			return err

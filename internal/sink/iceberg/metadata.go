@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sink/parquet"
 )
@@ -13,35 +12,53 @@ import (
 const (
 	// ownerProperty, of a table, is the name of its sink.
 	ownerProperty = "rangefeed.sink"
+	// rewriteProperty is changed only to have the catalog write a metadata file.
+	rewriteProperty = "rangefeed.rewrite"
+	// pruneProperty has a catalog delete all but a table's last metadata files.
+	pruneProperty = "write.metadata.delete-after-commit.enabled"
+
 	// These are in a snapshot's summary.
 	commitProperty     = "rangefeed.commit"
 	checkpointProperty = "rangefeed.checkpoint"
+	loadingProperty    = "rangefeed.loading"
+	basisProperty      = "rangefeed.expiry-basis" // See lostTags.
 )
 
 // loaded is what the sink reads of a table in the catalog.
 type loaded struct {
 	MetadataLocation string `json:"metadata-location"`
-	Metadata         struct {
-		Format          int    `json:"format-version"`
-		UUID            string `json:"table-uuid"`
-		Location        string
-		LastSequence    uint64 `json:"last-sequence-number"`
-		LastUpdatedMs   int64  `json:"last-updated-ms"`
-		LastColumn      int    `json:"last-column-id"`
-		CurrentSchema   int    `json:"current-schema-id"`
-		CurrentSnapshot int64  `json:"current-snapshot-id"`
-		Schemas         []schema
-		Snapshots       []snapshot
-		Properties      map[string]string
-		Refs            map[string]struct {
-			Snapshot int64 `json:"snapshot-id"`
-		}
-	}
-	Config      map[string]string
-	Credentials []struct {
+	Metadata         metadata
+	Config           map[string]string
+	Credentials      []struct {
 		Prefix string
 		Config map[string]string
 	} `json:"storage-credentials"`
+}
+
+type metadata struct {
+	Format          int    `json:"format-version"`
+	UUID            string `json:"table-uuid"`
+	Location        string
+	LastSequence    uint64 `json:"last-sequence-number"`
+	LastUpdatedMs   int64  `json:"last-updated-ms"`
+	LastColumn      int    `json:"last-column-id"`
+	CurrentSchema   int    `json:"current-schema-id"`
+	CurrentSnapshot int64  `json:"current-snapshot-id"`
+	Schemas         []schema
+	Snapshots       []snapshot
+	Properties      map[string]string
+	Refs            map[string]ref
+	// These have the oldest first.
+	SnapshotLog []logEntry    `json:"snapshot-log"`
+	MetadataLog []earlierFile `json:"metadata-log"`
+}
+
+type logEntry struct {
+	ID int64 `json:"snapshot-id"`
+}
+
+type earlierFile struct {
+	File string `json:"metadata-file"`
 }
 
 type schema struct {
@@ -59,6 +76,25 @@ type field struct {
 // resembles reports whether two columns have the same name and type.
 func (f field) resembles(ours parquet.Field) bool {
 	return f.Name == ours.Name && strings.ReplaceAll(fmt.Sprint(f.Type), " ", "") == strings.ReplaceAll(ours.Type, " ", "")
+}
+
+// promotesTo reports whether Iceberg lets a column get another's type in place. Of a tables file's widenings, it allows only more digits before the point.
+func (f field) promotesTo(ours parquet.Field) bool {
+	digits := func(kind any) (precision, scale int) {
+		_, _ = fmt.Sscanf(fmt.Sprint(kind), "decimal(%d,%d)", &precision, &scale) // Other types have none.
+		return precision, scale
+	}
+	precision, scale := digits(f.Type)
+	newPrecision, newScale := digits(ours.Type)
+	return f.Name == ours.Name && 0 < precision && precision < newPrecision && scale == newScale
+}
+
+// arrange returns the fields of a schema that has them, in its order.
+func (s schema) arrange(fields []parquet.Field) []parquet.Field {
+	place := func(ours parquet.Field) int {
+		return slices.IndexFunc(s.Fields, func(f field) bool { return f.ID == ours.ID })
+	}
+	return slices.SortedStableFunc(slices.Values(fields), func(a, b parquet.Field) int { return place(a) - place(b) })
 }
 
 // has reports whether a schema has just these columns, in any order.
@@ -97,36 +133,25 @@ func (s *snapshot) commit() uint64 {
 	return number
 }
 
-func (t *loaded) snapshot(id int64) *snapshot {
-	if i := slices.IndexFunc(t.Metadata.Snapshots, func(s snapshot) bool { return s.ID == id }); i >= 0 {
-		return &t.Metadata.Snapshots[i]
+// isLoading reports whether a snapshot stands for a first load that is under way.
+func (s *snapshot) isLoading() bool { return s != nil && s.Summary[loadingProperty] != "" }
+
+func (m *metadata) snapshot(id int64) *snapshot {
+	if i := slices.IndexFunc(m.Snapshots, func(s snapshot) bool { return s.ID == id }); i >= 0 {
+		return &m.Snapshots[i]
 	}
 	return nil
 }
 
-func (t *loaded) current() *snapshot { return t.snapshot(t.Metadata.CurrentSnapshot) }
+func (m *metadata) current() *snapshot { return m.snapshot(m.CurrentSnapshot) }
 
-func (t *loaded) schema() schema {
-	for _, s := range t.Metadata.Schemas {
-		if s.ID == t.Metadata.CurrentSchema {
+func (m *metadata) schema() schema {
+	for _, s := range m.Schemas {
+		if s.ID == m.CurrentSchema {
 			return s
 		}
 	}
 	return schema{}
 }
 
-// expired returns the snapshots to remove as one more is added: those that were replaced before
-// a time, and the oldest beyond a number. A tag or another branch keeps its snapshot.
-func (t *loaded) expired(before time.Time, most int) (ids []int64) {
-	named := map[int64]bool{}
-	for name, ref := range t.Metadata.Refs {
-		named[ref.Snapshot] = named[ref.Snapshot] || name != "main"
-	}
-	all := slices.SortedFunc(slices.Values(t.Metadata.Snapshots), func(a, b snapshot) int { return int(a.Sequence - b.Sequence) })
-	for i := range len(all) - 1 {
-		if !named[all[i].ID] && all[i].ID != t.Metadata.CurrentSnapshot && (len(all)-i >= most || all[i+1].TimeMs < before.UnixMilli()) {
-			ids = append(ids, all[i].ID)
-		}
-	}
-	return ids
-}
+func (t *loaded) current() *snapshot { return t.Metadata.current() }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
+	"path"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -15,8 +15,15 @@ import (
 type view struct {
 	share // Of all partitions together.
 	// write, if not nil, makes the runs. It is called only if they are needed.
-	write func() ([]run, error)
+	write   func() ([]run, error)
+	loading bool
 }
+
+// loadingView is shown until a table's first load is in, since a table without a snapshot answers as if it were empty.
+// It lists a manifest that is never written, so that a query fails, with that name in its error.
+var loadingView = view{loading: true, share: share{Runs: []run{
+	{Name: "this-table-is-still-being-loaded", Sequence: 1, Added: 1, Data: manifest{Length: 1 << 10, Files: 1, Rows: 1}},
+}}}
 
 // viewOf joins the shares of a table. There is none to show while some partition has yet to load its share, or has other columns.
 // Readers then keep the last snapshot, and never see a table that lacks some rows or a column that is null in some.
@@ -52,16 +59,20 @@ func (w *writer) catchUp(ctx context.Context) error {
 // publish shows a record in each table, and last in the table of progress.
 func (w *writer) publish(ctx context.Context, r record) error {
 	err := w.eachTable(func(t *table) error {
-		if v, whole := r.viewOf(t.Name); whole && t.storage != nil {
+		switch v, whole := r.viewOf(t.Name); {
+		case t.storage == nil:
+		case whole:
 			return w.show(ctx, t.storage, r, v)
+		case t.found.current() == nil:
+			return w.show(ctx, t.storage, r, loadingView)
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return w.show(ctx, w.progress, r, view{share{Fields: progressFields, Changed: r.Number}, func() (_ []run, err error) {
-		only := run{Name: newName(snapshotOwner, r.Number), Sequence: r.Number, Added: r.Number, Snapshot: r.Snapshot}
+	return w.show(ctx, w.progress, r, view{share: share{Fields: progressFields, Changed: r.Number}, write: func() (_ []run, err error) {
+		only := run{Name: w.progress.newName(snapshotOwner, r.Number), Sequence: r.Number, Added: r.Number, Snapshot: r.Snapshot}
 		file := dataFile{Path: w.progress.location + w.log.Path(r.Number), Format: "PARQUET", Rows: int64(len(r.Partitions)), Bytes: r.bytes}
 		only.Data, err = w.progress.writeManifest(ctx, only.dataPath(), progressFields, manifestEntry{Status: statusAdded, Snapshot: &r.Snapshot}, []dataFile{file})
 		return []run{only}, err
@@ -69,75 +80,129 @@ func (w *writer) publish(ctx context.Context, r record) error {
 }
 
 // show makes a view a table's current snapshot, unless that already shows the record or a later one.
-func (w *writer) show(ctx context.Context, s *storage, r record, v view) (failed error) {
+func (w *writer) show(ctx context.Context, s *storage, r record, v view) error {
+	var failed error
 	var tried string
+	raced := r.Of > 1
 	for range maxRaces {
-		t, err := w.catalog.mustLoad(ctx, s.table)
+		t, err := w.catalog.reload(ctx, s)
 		if err != nil {
 			return err
 		}
-		if err := w.checkOwner(s.table, t); err != nil {
+		mend, due, err := w.isDue(ctx, s, t, r, v)
+		if err != nil {
 			return err
 		}
-		switch shown := t.current().commit(); {
-		case shown == r.Number:
-			return nil
-		case shown > r.Number:
-			if err := w.checkLogReaches(ctx, s.table, shown); !errors.Is(err, errLogAhead) {
-				return err
+		if due {
+			if failed != nil && t.MetadataLocation == tried && !isConflict(failed) {
+				return failed // It has lost no race, which catalogs report in various ways.
 			}
-			return nil
-		case failed != nil && t.MetadataLocation == tried && !hasStatus(failed, http.StatusConflict):
-			return failed // It has lost no race, which catalogs report in various ways.
+			tried = t.MetadataLocation
+			if t, failed = w.addSnapshot(ctx, s, t, r, v, mend); failed != nil {
+				raced = true
+				continue
+			}
+			if mend, err = s.tagsToMend(ctx, &t.Metadata); err != nil {
+				return err
+			} else if len(mend) > 0 {
+				continue
+			}
 		}
-		if failed, tried = w.addSnapshot(ctx, s, t, r, v), t.MetadataLocation; failed == nil {
-			return nil
+		if raced {
+			return w.catalog.mendMetadataFile(ctx, s)
 		}
+		return nil
 	}
 	return failed
 }
 
-func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r record, v view) (err error) {
-	m, parent := &t.Metadata, t.current()
-	switch {
+// isDue reports whether a table needs a snapshot of a view, and which tags that must mend.
+func (w *writer) isDue(ctx context.Context, s *storage, t *loaded, r record, v view) (mend []tag, due bool, err error) {
+	if err := w.checkOwner(s.table, t); err != nil || v.loading {
+		return nil, t.current() == nil, err
+	}
+	shown := t.current().commit()
+	if shown > r.Number {
+		if err := w.checkLogReaches(ctx, s.table, shown); !errors.Is(err, errLogAhead) {
+			return nil, false, err
+		}
+		return nil, false, nil
+	}
+	mend, err = s.tagsToMend(ctx, &t.Metadata)
+	return mend, shown < r.Number || len(mend) > 0, err
+}
+
+// runsToShow looks for a view's files once in each connection, and whenever another program has written to the table or rolled it back.
+func (s *storage) runsToShow(ctx context.Context, m *metadata, v view) ([]run, error) {
+	switch parent := m.current(); {
 	case v.write != nil:
-		v.Runs, err = v.write()
-	case parent != nil && parent.commit() == 0:
+		return v.write()
+	case v.loading:
+		return v.Runs, nil
+	case parent == nil || parent.isLoading():
+	case parent.commit() == 0:
 		slog.Warn("another program has written to the table, and the sink is putting its own files back; turn off any other compaction of it", "table", s.table)
-		err = s.checkFiles(ctx, v.Runs)
+	case s.checked && parent.Sequence == m.LastSequence:
+		return v.Runs, nil
 	}
-	if err != nil {
-		return err
+	err := s.checkFiles(ctx, v.Runs)
+	s.checked = err == nil
+	return v.Runs, err
+}
+
+// addSnapshot returns the table as it then is.
+func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r record, v view, mend []tag) (_ *loaded, err error) {
+	m, parent := &t.Metadata, t.current()
+	if err := m.checkTagsKeepColumns(s.table, v.Fields); err != nil {
+		return nil, err
 	}
-	next := snapshot{
-		ID: r.Snapshot, Sequence: max(r.Number, m.LastSequence+1), TimeMs: max(time.Now().UnixMilli(), m.LastUpdatedMs),
-		Summary: summarize(r, v, parent.commit()),
+	if v.Runs, err = s.runsToShow(ctx, m, v); err != nil {
+		return nil, err
 	}
-	if t.snapshot(next.ID) != nil { // Somebody has written over it, or rolled it back.
-		next.ID = newSnapshotID()
+	next := snapshot{ID: newSnapshotID(), Schema: m.CurrentSchema, Summary: map[string]string{"operation": "append", loadingProperty: "true"}}
+	if !v.loading {
+		declared, err := w.catalog.declare(ctx, s.table, t, v.Fields)
+		if err != nil {
+			return nil, err
+		}
+		next.Schema, next.Summary = declared.ID, summarize(r, v, parent.commit())
+		if m.snapshot(r.Snapshot) == nil { // Otherwise the record is being shown once more.
+			next.ID = r.Snapshot
+		}
 	}
+	c := newChange(m)
+	c.relist(mend)
+	next.Sequence, next.TimeMs = c.nextPlace(r.Number)
 	header := object{"snapshot-id": next.ID, "sequence-number": next.Sequence, "parent-snapshot-id": nil}
 	if parent != nil {
 		next.Parent, header["parent-snapshot-id"] = parent.ID, parent.ID
 	}
-	if next.Schema, err = w.catalog.declare(ctx, s.table, t, v.Fields); err != nil {
-		return err
-	}
-	list := fmt.Sprintf("%ssnap-%d-1-%s.avro", metadataDirectory, next.ID, newName(snapshotOwner, r.Number))
+	list := fmt.Sprintf("%ssnap-%d-1-%s.avro", metadataDirectory, next.ID, s.newName(snapshotOwner, r.Number))
 	if _, err := writeAvro(ctx, s, list, listSchema(), header, s.listEntries(v.Runs)); err != nil {
-		return err
+		return nil, err
 	}
 	next.ManifestList = s.location + list
-	var updates []object
+
+	most := w.cfg.MaxSnapshots
+	if m.replacedColumn(v.Fields) != "" { // Through the new schema, the earlier snapshots would have null there.
+		most = 1
+	}
+	expired := m.expired(time.Now().Add(-w.cfg.Retain), most)
+	if len(expired)+len(mend) > 0 {
+		next.Summary[basisProperty] = path.Base(t.MetadataLocation)
+	}
 	if next.Schema != m.CurrentSchema {
-		updates = append(updates, object{"action": "set-current-schema", "schema-id": next.Schema})
+		c.add(object{"action": "set-current-schema", "schema-id": next.Schema})
 	}
-	updates = append(updates, object{"action": "add-snapshot", "snapshot": next},
-		object{"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": next.ID})
-	if expired := t.expired(time.Now().Add(-w.cfg.Retain), w.cfg.MaxSnapshots); len(expired) > 0 {
-		updates = append(updates, object{"action": "remove-snapshots", "snapshot-ids": expired})
+	if m.Properties[pruneProperty] == "true" { // See metadataLife.
+		c.setProperty(pruneProperty, "false")
 	}
-	return w.catalog.update(ctx, s.table, t, updates)
+	c.addSnapshot(next)
+	c.setRef(mainBranch, ref{Snapshot: next.ID, Type: "branch"})
+	for _, id := range expired {
+		c.removeSnapshot(id)
+	}
+	return w.catalog.update(ctx, s.table, c)
 }
 
 func (s *storage) listEntries(runs []run) (entries []listEntry) {

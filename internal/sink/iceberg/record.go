@@ -22,11 +22,23 @@ type record struct {
 	Snapshot int64     `json:"snapshot"` // The id of the snapshot that shows it, in every table.
 	// Columns has, for each table, every column that was ever given an id.
 	Columns map[string][]parquet.Field `json:"columns"`
+	// UUIDs has that of each table, and of NAME_progress, by its name in the catalog. The records of d2c6d7c4 have none.
+	UUIDs map[string]string `json:"uuids,omitempty"`
 	// Of is the number of partitions, some of which may not have begun.
 	Of         uint32               `json:"of"`
 	Partitions map[uint32]partition `json:"partitions"`
 
 	bytes int64 // Of its file.
+}
+
+// runs returns those of all tables and partitions.
+func (r record) runs() (all []run) {
+	for _, p := range r.Partitions {
+		for _, s := range p.Shares {
+			all = append(all, s.Runs...)
+		}
+	}
+	return all
 }
 
 type partition struct {
@@ -132,7 +144,10 @@ func (r record) encode() ([]byte, error) {
 	var data bytes.Buffer
 	err = parquetgo.Write(&data, rows, parquetgo.Compression(&parquetgo.Snappy), parquetgo.PageBufferSize(4<<10),
 		parquetgo.SkipPageBounds("record"), parquetgo.SkipPageStatistics("record"), parquetgo.SkipPageBounds("dead_letters"), parquetgo.SkipPageStatistics("dead_letters"))
-	return data.Bytes(), err
+	if err != nil {
+		return nil, err
+	}
+	return parquet.WithoutPageIndex(data.Bytes())
 }
 
 func decodeRecord(number uint64, data []byte) (r record, _ error) {
@@ -150,20 +165,20 @@ func decodeRecord(number uint64, data []byte) (r record, _ error) {
 }
 
 // assignIDs gives each field the id that its name and type have among the known columns, or else a new one, and returns all that are then known.
-// Another type needs another id, since Iceberg allows fewer widenings than a tables file does. A table that is new to the log keeps the catalog's ids.
+// Another type needs another id, unless Iceberg allows that widening in place. A table that is new to the log keeps the catalog's ids.
 func assignIDs(fields, known []parquet.Field, t *loaded) []parquet.Field {
 	isNew, last := len(known) == 0, t.Metadata.LastColumn
 	for _, f := range known {
 		last = max(last, f.ID)
 	}
-	created := t.schema().Fields
+	created := t.Metadata.schema().Fields
 	for i := range fields {
 		f := &fields[i]
 		if at := slices.IndexFunc(known, func(k parquet.Field) bool { return k.Name == f.Name && k.Type == f.Type }); at >= 0 {
 			f.ID = known[at].ID
 			continue
 		}
-		if at := slices.IndexFunc(created, func(c field) bool { return c.resembles(*f) }); isNew && at >= 0 {
+		if at := slices.IndexFunc(created, func(c field) bool { return isNew && c.resembles(*f) || c.promotesTo(*f) }); at >= 0 {
 			f.ID = created[at].ID
 		} else {
 			last++

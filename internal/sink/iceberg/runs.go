@@ -91,7 +91,7 @@ type openFile struct {
 
 // writeRun stores the merge of some sources. If it is to be the oldest run, it has nothing to hide, and so no deletes.
 func (w *writer) writeRun(ctx context.Context, t *table, begun uint64, sources []source, oldest bool) (draft, error) {
-	r := &runWriter{table: t, draft: draft{name: newName(w.session.Partition.Index, begun)}, session: w.session}
+	r := &runWriter{table: t, draft: draft{name: t.newName(w.session.Partition.Index, begun)}, session: w.session}
 	r.maxBytes = min(cmp.Or(w.session.RequestBytes(), w.limits.fileBytes), w.limits.fileBytes)
 	defer r.rows.abandon()
 	defer r.removed.abandon()
@@ -200,7 +200,8 @@ func (s *storage) writeManifest(ctx context.Context, path string, fields []parqu
 	for _, like.File = range files {
 		entries, m = append(entries, like), m.plus(manifest{Files: 1, Rows: like.File.Rows, Bytes: like.File.Bytes})
 	}
-	header := object{"schema": schemaOf(s.schemaID, fields), "schema-id": s.schemaID, "partition-spec": "[]", "partition-spec-id": 0, "content": "data"}
+	// ClickHouse refuses a table in which one id has two schemas, if only in their order.
+	header := object{"schema": schemaOf(s.declared.ID, s.declared.arrange(fields)), "schema-id": s.declared.ID, "partition-spec": "[]", "partition-spec-id": 0, "content": "data"}
 	if files[0].Content == contentEqualityDeletes {
 		header["content"] = "deletes"
 	}

@@ -25,12 +25,15 @@ type storage struct {
 	objects.Store
 	table    string
 	location string // Ends in a slash.
-	schemaID int    // The catalog's, of the columns that this connection writes.
+	uuid     string
+	declared schema          // The catalog's, of the columns that this connection writes.
+	checked  bool            // Whether this connection has found all files of a snapshot.
+	foreign  map[string]bool // The metadata files that sweeps have found to be another table's.
 }
 
 // storageOf opens a table's location, with the keys that the catalog hands out, or else with this machine's.
 func (c *catalog) storageOf(name string, t *loaded) (_ *storage, err error) {
-	s := &storage{table: name, location: strings.TrimRight(t.Metadata.Location, "/") + "/"}
+	s := &storage{table: name, uuid: t.Metadata.UUID, foreign: map[string]bool{}, location: strings.TrimRight(t.Metadata.Location, "/") + "/"}
 	switch scheme, rest, _ := strings.Cut(s.location, ":"); {
 	case scheme == "s3" || scheme == "s3a":
 		settings, keys := c.settingsOf(t), c.keys

@@ -3,34 +3,18 @@ package iceberg
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
-	"path"
-	"regexp"
 	"slices"
-	"strconv"
 	"time"
 )
 
-const (
-	// sweepsPerRetain sweeps are made in the time of Config.Retain.
-	sweepsPerRetain = 2
-	// keptMetadataFiles is Iceberg's default for a table's earlier metadata files. Not every catalog removes the others.
-	keptMetadataFiles = 100
-)
-
-var metadataFile = regexp.MustCompile(`^v?(\d+)[-.].*metadata\.json$`)
-
-// versionOf returns that of a table's metadata file, if a name is one's.
-func versionOf(name string) (uint64, bool) {
-	if !metadataFile.MatchString(name) {
-		return 0, false
-	}
-	number, err := strconv.ParseUint(metadataFile.FindStringSubmatch(name)[1], 10, 64)
-	return number, err == nil
-}
+// sweepsPerRetain sweeps are made in the time of Config.Retain.
+const sweepsPerRetain = 2
 
 // A sweep removes the files that no snapshot lists, that no query can still be reading, and that no commit can come to list.
+// It takes a file for the sink's own only if its name has the table's stamp, or a record has listed it.
 type sweep struct {
 	*writer
 	// A run of this partition that was begun before the record settled has been committed, or never will be.
@@ -79,34 +63,35 @@ func (s sweep) run(ctx context.Context) error {
 		if first < len(numbers) && numbers[first-1]+1 != numbers[first] {
 			break
 		}
-		data, err := s.progress.Read(ctx, s.log.Path(numbers[first-1]))
+		r, err := s.addRuns(ctx, numbers[first-1], needed)
 		if errors.Is(err, fs.ErrNotExist) && first < len(numbers) {
 			break
 		} else if err != nil {
 			return err
 		}
-		r, err := decodeRecord(numbers[first-1], data)
-		if err != nil {
-			return err
-		}
-		for _, share := range r.Partitions[s.session.Partition.Index].Shares {
-			for _, run := range share.Runs {
-				needed[run.Name] = true
-			}
-		}
 		if r.Time.Before(s.cutoff) {
 			older++
 		}
 	}
-	for _, t := range s.tables {
-		if err := s.sweepTable(ctx, t.storage, numbers[first], needed); err != nil {
+	recorded := map[string]bool{}
+	for _, number := range numbers[:first] {
+		if _, err := s.addRuns(ctx, number, recorded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if err := s.sweepTable(ctx, s.progress, numbers[first], needed); err != nil {
+	for _, t := range s.tables {
+		if _, err := s.sweepTable(ctx, t.storage, numbers[first], needed, recorded); err != nil {
+			return err
+		}
+	}
+	listed, err := s.sweepTable(ctx, s.progress, numbers[first], needed, recorded)
+	if err != nil {
 		return err
 	}
 	for _, number := range numbers[:first] {
+		if slices.ContainsFunc(listed, func(of snapshot) bool { return of.commit() == number }) { // The record is that snapshot's data file.
+			continue
+		}
 		if err := s.progress.Remove(ctx, s.log.Path(number)); err != nil {
 			return err
 		}
@@ -114,49 +99,78 @@ func (s sweep) run(ctx context.Context) error {
 	return nil
 }
 
-// sweepTable is given the names that the records from the one numbered oldest need.
-func (s sweep) sweepTable(ctx context.Context, in *storage, oldest uint64, needed map[string]bool) error {
-	t, err := s.catalog.mustLoad(ctx, in.table)
+// addRuns reads a record, and adds the names of its runs to a set.
+func (s sweep) addRuns(ctx context.Context, number uint64, names map[string]bool) (record, error) {
+	data, err := s.progress.Read(ctx, s.log.Path(number))
 	if err != nil {
-		return err
+		return record{}, err
 	}
-	for _, snapshot := range t.Metadata.Snapshots {
-		if snapshot.commit() < oldest {
-			if err := in.mark(ctx, snapshot, needed); err != nil {
-				return err
-			}
+	r, err := decodeRecord(number, data)
+	for _, run := range r.runs() {
+		names[run.Name] = true
+	}
+	return r, err
+}
+
+// sweepTable is given the names that the records from the one numbered oldest need, and those in earlier records. It returns the table's snapshots.
+func (s sweep) sweepTable(ctx context.Context, in *storage, oldest uint64, needed, recorded map[string]bool) ([]snapshot, error) {
+	t, err := s.catalog.reload(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	lost, err := in.lostTags(ctx, &t.Metadata)
+	if err != nil {
+		return nil, err
+	}
+	listed := t.Metadata.Snapshots
+	for _, tag := range lost {
+		listed = append(listed, tag.state)
+	}
+	for _, snapshot := range listed {
+		if snapshot.commit() >= oldest {
+			continue
+		}
+		if err := in.mark(ctx, snapshot, needed); err != nil {
+			return nil, fmt.Errorf("read the snapshot %d of the table %s: %s", snapshot.ID, in.table, err.Error()) // Even a missing file is worth a warning.
 		}
 	}
-	version, _ := versionOf(path.Base(t.MetadataLocation))
-	keep := func(file string) bool {
-		if name := nameIn(file); name != "" {
-			owner, record := parseName(name)
-			if owner == snapshotOwner {
-				return record >= oldest || needed[name]
-			}
-			return owner != s.session.Partition.Index || record >= s.settled || needed[name]
+	isGarbage := func(name string) bool {
+		switch owner, record, stamped := in.parseName(name); {
+		case needed[name]:
+			return false
+		case !stamped:
+			return recorded[name]
+		case owner == snapshotOwner:
+			return record < oldest
+		default:
+			return owner == s.session.Partition.Index && record < s.settled
 		}
-		earlier, ok := versionOf(file)
-		return !ok || earlier+keptMetadataFiles >= version
 	}
+	var files []string
 	for _, directory := range []string{dataDirectory, metadataDirectory} {
-		names, err := in.List(ctx, directory, "")
-		if err != nil {
-			return err
+		if files, err = in.List(ctx, directory, ""); err != nil {
+			return nil, err
 		}
-		for _, name := range slices.DeleteFunc(names, keep) {
-			if err := in.Remove(ctx, directory+name); err != nil {
-				return err
+		for _, file := range files {
+			if !isGarbage(nameIn(file)) {
+				continue
+			}
+			if err := in.Remove(ctx, directory+file); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return listed, in.sweepMetadata(ctx, t, files, s.cutoff.Add(-metadataLife))
 }
 
 // mark adds the names that a snapshot needs.
 func (s *storage) mark(ctx context.Context, of snapshot, needed map[string]bool) error {
 	needed[nameIn(of.ManifestList)] = true
 	manifests, err := readAvro[object](ctx, s, of.ManifestList) // Another program's may have other fields.
+	// One of the sink's that lacks its list has been swept, since this sweep loaded the table or before the catalog was set back.
+	if of.isLoading() || of.commit() != 0 && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	for _, m := range manifests {
 		location, _ := m["manifest_path"].(string)
 		if name := nameIn(location); name != "" {

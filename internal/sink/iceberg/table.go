@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +58,22 @@ func (w *writer) checkOwner(name string, t *loaded) error {
 	return nil
 }
 
+// checkIdentity refuses a table that has taken the name of one in a record, whose files are then another table's or purged.
+// While there are no files it takes any, since SeaweedFS lets partitions that start together replace each other's new tables.
+func (w *writer) checkIdentity(r record, name string, t *loaded) error {
+	recorded, isLog := r.UUIDs[name], name == w.progressName()
+	switch {
+	case len(r.runs()) == 0 || recorded == t.Metadata.UUID:
+		return nil
+	case recorded == "" && (!isLog || t.Metadata.LastSequence > 0): // A log's own table shows a record before any has files.
+		return nil
+	case isLog:
+		return sink.Fatal(fmt.Errorf("%s has the commits of an earlier table %s.%s, which has been dropped or renamed; drop the present one, and put that back or use a new --name",
+			t.Metadata.Location, w.cfg.Namespace, name))
+	}
+	return sink.Fatal(fmt.Errorf("the table %s.%s is not the one that this sink has loaded; put that back, or load a new namespace under a new --name", w.cfg.Namespace, name))
+}
+
 // attach finds a table in the catalog, unless this connection has done so. With create, it makes one that is new to the log.
 func (w *writer) attach(ctx context.Context, t *table, create bool) (err error) {
 	if t.storage != nil {
@@ -74,10 +91,10 @@ func (w *writer) attach(ctx context.Context, t *table, create bool) (err error) 
 	case t.found == nil:
 		return sink.Fatal(w.catalog.gone(name))
 	}
-	if err := w.checkOwner(name, t.found); err != nil {
+	if err := cmp.Or(w.checkOwner(name, t.found), w.checkIdentity(w.last, name, t.found)); err != nil {
 		return err
 	}
-	if !known && t.found.current() != nil {
+	if shown := t.found.current(); !known && shown != nil && !shown.isLoading() {
 		if !create {
 			return nil // Another copy may just have begun. The first commit looks again.
 		}
@@ -99,11 +116,15 @@ func (w *writer) checkLogReaches(ctx context.Context, table string, number uint6
 	return sink.Fatal(fmt.Errorf("the table %s.%s has rows that %s does not account for; restore that table's files, or load a new namespace under a new --name", w.cfg.Namespace, table, w.progressName()))
 }
 
-// register gives the columns of this connection's tables ids in a record.
+// register gives the columns of this connection's tables ids in a record, and notes which tables those are.
 func (w *writer) register(r *record) {
 	columns := map[string][]parquet.Field{}
 	maps.Copy(columns, r.Columns)
+	r.UUIDs = map[string]string{}
+	maps.Copy(r.UUIDs, w.last.UUIDs)
+	r.UUIDs[w.progress.table] = w.progress.uuid
 	for _, t := range w.tables {
+		r.UUIDs[t.table] = t.uuid
 		if t.layout == nil {
 			columns[t.Name] = assignIDs(t.fields, columns[t.Name], t.found)
 		}
@@ -111,27 +132,27 @@ func (w *writer) register(r *record) {
 	r.Columns = columns
 }
 
-// declare returns the id of a schema with these fields, and first adds one if need be. It does not make that the current schema.
-func (c *catalog) declare(ctx context.Context, name string, t *loaded, fields []parquet.Field) (id int, err error) {
+// declare returns a schema with these fields, and first adds one if need be. It does not make that the current schema.
+func (c *catalog) declare(ctx context.Context, name string, t *loaded, fields []parquet.Field) (_ schema, err error) {
 	for range 2 {
-		m := &t.Metadata
-		for _, s := range append([]schema{t.schema()}, m.Schemas...) {
+		m, id := &t.Metadata, 0
+		for _, s := range append([]schema{m.schema()}, m.Schemas...) {
 			if id = max(id, s.ID+1); s.has(fields) {
-				return s.ID, nil
+				return s, nil
 			}
 		}
 		last := m.LastColumn
 		for _, f := range fields {
 			last = max(last, f.ID)
 		}
-		if err := c.update(ctx, name, t, []object{{"action": "add-schema", "schema": schemaOf(id, fields), "last-column-id": last}}); err != nil {
-			return 0, err
+		if _, err := c.update(ctx, name, newChange(m).add(object{"action": "add-schema", "schema": schemaOf(id, fields), "last-column-id": last})); err != nil {
+			return schema{}, err
 		}
 		if t, err = c.mustLoad(ctx, name); err != nil { // The catalog chooses the id.
-			return 0, err
+			return schema{}, err
 		}
 	}
-	return 0, fmt.Errorf("the catalog has not kept the new columns of the table %s", name)
+	return schema{}, fmt.Errorf("the catalog has not kept the new columns of the table %s", name)
 }
 
 // checkFiles fails for good if a file of some runs is missing.

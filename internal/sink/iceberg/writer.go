@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,9 @@ import (
 // tablesAtOnce bounds the requests that a commit has under way.
 const tablesAtOnce = 8
 
+// Beyond maxStrayBytes, keys that fit no pattern are refused without waiting for the commit.
+const maxStrayBytes = 16 << 20
+
 type writer struct {
 	*Destination
 	session sink.Session
@@ -34,6 +38,10 @@ type writer struct {
 	last     record
 
 	buffered int // Bytes, in all tables.
+
+	// strays has the last change of each key that fits no pattern, until the next Flush.
+	strays     map[string]client.Change
+	strayBytes int
 
 	// Compactions and sweeps run in the background, until life ends.
 	life       context.Context
@@ -63,10 +71,8 @@ func (w *writer) Write(_ context.Context, changes []client.Change) error {
 		c := &changes[i]
 		t := w.tables[w.cfg.Tables.Lookup(c.Key).Position]
 		if !t.Owns(c.Key) { // It is no row of this table. If one is added for it, that one's load brings it.
-			if _, misfit := t.Row(nil, c.Key, c.Value, c.Delete); misfit != nil {
-				if err := w.session.Refuse(*c, misfit); err != nil {
-					return err
-				}
+			if err := w.holdStray(*c); err != nil {
+				return err
 			}
 			continue
 		}
@@ -83,6 +89,37 @@ func (w *writer) Write(_ context.Context, changes []client.Change) error {
 			}
 		}
 	}
+	return nil
+}
+
+// holdStray puts off the refusal of a key, which may yet be deleted before the commit.
+func (w *writer) holdStray(c client.Change) error {
+	if earlier, held := w.strays[string(c.Key)]; held {
+		w.strayBytes -= parquet.RowBytes(earlier)
+		delete(w.strays, string(c.Key))
+	}
+	if c.Delete {
+		return nil
+	}
+	c.Key, c.Value = slices.Clone(c.Key), slices.Clone(c.Value)
+	w.strays[string(c.Key)] = c
+	if w.strayBytes += parquet.RowBytes(c); w.strayBytes > maxStrayBytes {
+		return w.refuseStrays()
+	}
+	return nil
+}
+
+func (w *writer) refuseStrays() error {
+	for _, key := range slices.Sorted(maps.Keys(w.strays)) {
+		c := w.strays[key]
+		if _, misfit := w.cfg.Tables.Lookup(c.Key).Row(nil, c.Key, c.Value, false); misfit != nil {
+			if err := w.session.Refuse(c, misfit); err != nil {
+				return err
+			}
+		}
+	}
+	clear(w.strays)
+	w.strayBytes = 0
 	return nil
 }
 
@@ -112,17 +149,20 @@ func (w *writer) prepare(ctx context.Context, t *table) (err error) {
 		return errors.New("the commit log has lost the table's columns")
 	}
 	t.layout = parquet.NewState(t.Table, t.fields)
-	if !t.found.schema().has(t.fields) {
-		t.found, err = w.catalog.mustLoad(ctx, t.table)
+	if !t.found.Metadata.schema().has(t.fields) {
+		t.found, err = w.catalog.reload(ctx, t.storage)
 	}
 	if err == nil {
-		t.schemaID, err = w.catalog.declare(ctx, t.table, t.found, t.fields)
+		t.declared, err = w.catalog.declare(ctx, t.table, t.found, t.fields)
 	}
 	return cmp.Or(err, t.Sweep(w.session.Slot()))
 }
 
 // Flush makes a run of each table's buffer.
 func (w *writer) Flush(ctx context.Context) error {
+	if err := w.refuseStrays(); err != nil {
+		return err
+	}
 	w.buffered = 0
 	var large sync.Mutex // One that has spilled may fill all the row groups that an encoder has.
 	return w.eachTable(func(t *table) error {

@@ -1,10 +1,12 @@
 package parquet
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"os"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -22,7 +24,29 @@ func dropPageIndex(file *os.File, footer *format.FileMetaData) error {
 	if len(footer.RowGroups) == 0 {
 		return nil
 	}
-	end := footer.RowGroups[0].Columns[0].ColumnIndexOffset // The index lies between the last page and the footer.
+	end, tail, err := plainEnd(footer)
+	if err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(tail, end); err != nil {
+		return err
+	}
+	return file.Truncate(end + int64(len(tail)))
+}
+
+// WithoutPageIndex is dropPageIndex for a file in memory, which it overwrites.
+func WithoutPageIndex(data []byte) ([]byte, error) {
+	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+	if err != nil || len(file.RowGroups()) == 0 {
+		return data, err
+	}
+	end, tail, err := plainEnd(file.Metadata())
+	return append(data[:end], tail...), err
+}
+
+// plainEnd returns where a file's pages end, and what is to follow them.
+func plainEnd(footer *format.FileMetaData) (end int64, tail []byte, err error) {
+	end = footer.RowGroups[0].Columns[0].ColumnIndexOffset // The index lies between the last page and the footer.
 	for _, g := range footer.RowGroups {
 		for i := range g.Columns {
 			c := &g.Columns[i]
@@ -32,15 +56,8 @@ func dropPageIndex(file *os.File, footer *format.FileMetaData) error {
 			}
 		}
 	}
-	tail, err := thrift.Marshal(new(thrift.CompactProtocol), footer)
-	if err != nil {
-		return err
-	}
-	tail = append(binary.LittleEndian.AppendUint32(tail, uint32(len(tail))), "PAR1"...)
-	if _, err := file.WriteAt(tail, end); err != nil {
-		return err
-	}
-	return file.Truncate(end + int64(len(tail)))
+	tail, err = thrift.Marshal(new(thrift.CompactProtocol), footer)
+	return end, append(binary.LittleEndian.AppendUint32(tail, uint32(len(tail))), "PAR1"...), err
 }
 
 // signZero makes a bound of zero cover both zeros, which some readers tell apart.
