@@ -158,7 +158,7 @@ func writeAvro[T any](ctx context.Context, to *storage, path string, schema *avr
 
 // readAvro takes a path in the table, or a whole location.
 func readAvro[T any](ctx context.Context, from *storage, path string) (entries []T, _ error) {
-	path = strings.TrimPrefix(path, from.location)
+	path, _ = from.pathOf(path)
 	data, err := from.Read(ctx, path)
 	if err != nil {
 		return nil, err

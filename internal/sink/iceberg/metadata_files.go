@@ -29,7 +29,7 @@ const (
 
 // readMetadata takes a whole location. A file that lies outside the table's counts as missing.
 func (s *storage) readMetadata(ctx context.Context, location string) (*metadata, error) {
-	file, inside := strings.CutPrefix(location, s.location)
+	file, inside := s.pathOf(location)
 	if !inside {
 		return nil, fs.ErrNotExist
 	}
@@ -56,8 +56,10 @@ func (s *storage) readMetadata(ctx context.Context, location string) (*metadata,
 func (c *catalog) mendMetadataFile(ctx context.Context, s *storage) error {
 	for range maxRewrites {
 		t, err := c.reload(ctx, s)
-		if err != nil || !strings.HasPrefix(t.MetadataLocation, s.location) {
+		if err != nil {
 			return err
+		} else if _, inside := s.pathOf(t.MetadataLocation); !inside {
+			return nil
 		}
 		stored, err := s.readMetadata(ctx, t.MetadataLocation)
 		if err == nil && stored.CurrentSnapshot == t.Metadata.CurrentSnapshot || err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -21,9 +21,9 @@ type view struct {
 
 // loadingView is shown until a table's first load is in, since a table without a snapshot answers as if it were empty.
 // It lists a manifest that is never written, so that a query fails, with that name in its error.
-var loadingView = view{loading: true, share: share{Runs: []run{
-	{Name: "this-table-is-still-being-loaded", Sequence: 1, Added: 1, Data: manifest{Length: 1 << 10, Files: 1, Rows: 1}},
-}}}
+var loadingView = view{loading: true}
+
+const loadingManifest = dataDirectory + "this-table-is-still-being-loaded.avro" // Among the metadata, SeaweedFS would deny access to such a name.
 
 // viewOf joins the shares of a table. There is none to show while some partition has yet to load its share, or has other columns.
 // Readers then keep the last snapshot, and never see a table that lacks some rows or a column that is null in some.
@@ -178,7 +178,11 @@ func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r recor
 		next.Parent, header["parent-snapshot-id"] = parent.ID, parent.ID
 	}
 	list := fmt.Sprintf("%ssnap-%d-1-%s.avro", metadataDirectory, next.ID, s.newName(snapshotOwner, r.Number))
-	if _, err := writeAvro(ctx, s, list, listSchema(), header, s.listEntries(v.Runs)); err != nil {
+	entries := s.listEntries(v.Runs)
+	if v.loading {
+		entries = []listEntry{{Path: s.location + loadingManifest, Length: 1 << 10, Sequence: 1, MinSequence: 1, Snapshot: next.ID, AddedFiles: 1, AddedRows: 1, Partitions: []any{}}}
+	}
+	if _, err := writeAvro(ctx, s, list, listSchema(), header, entries); err != nil {
 		return nil, err
 	}
 	next.ManifestList = s.location + list

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path"
 	"strings"
 	"time"
 
@@ -51,6 +52,11 @@ func (c *catalog) storageOf(name string, t *loaded) (_ *storage, err error) {
 		return nil, sink.Fatal(err)
 	}
 	return s, nil
+}
+
+// pathOf returns a file's path in the table, if it lies there. Hadoop's library spells file:/// as file:/.
+func (s *storage) pathOf(location string) (_ string, inside bool) {
+	return strings.CutPrefix(path.Clean(location), path.Clean(s.location)+"/")
 }
 
 // settingsOf merges what the catalog says about reaching a table's files.
