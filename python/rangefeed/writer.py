@@ -192,14 +192,18 @@ class Snapshot:
         return rows
 
     def scan(self, prefix: bytes | str = b"", *, start: bytes | str = b"", end: bytes | str = b"") -> Iterator[tuple[bytes, bytes]]:
-        """Yields keys and values in order: those with a prefix, from `start`, and below `end` unless that is empty."""
+        """Yields keys and values in order: those with a prefix, from `start`, and below `end` unless that is empty.
+
+        The rest of a scan shows what its loop writes, except for keys that the loop adds.
+        """
         prefix = _bytes(prefix)
         stem = prefix.rstrip(b"\xff")
         past_prefix = stem and stem[:-1] + bytes([stem[-1] + 1])
         low, high = max(prefix, _bytes(start)), min(filter(None, (past_prefix, _bytes(end))), default=b"")
-        own = {key: value for key, value in self._writes.items() if low <= key and (not high or key < high)}
+        own = {key for key in self._writes if low <= key and (not high or key < high)}
         stored = (row for row in self._scan_stores(low, high) if row[0] not in own)
-        return heapq.merge(stored, sorted((key, value) for key, value in own.items() if value is not None))
+        rows = heapq.merge(stored, ((key, b"") for key in sorted(own)))
+        return ((key, value) for key, earlier in rows if (value := self._writes.get(key, earlier)) is not None)
 
     def _scan_stores(self, start: bytes, end: bytes) -> Iterator[tuple[bytes, bytes]]:
         pages = _Pages()
