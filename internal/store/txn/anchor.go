@@ -137,6 +137,9 @@ func Conclude(a *Anchor) Command {
 
 // lowestStamp returns a timestamp below which the locks of a part will not commit.
 func (r *Range) lowestStamp(h *Holder) timestamp.TS {
+	if h.commit != 0 { // A merge may since have lowered its bound.
+		return h.commit
+	}
 	if h.anchor != nil && h.anchor.Awaiting() {
 		return max(h.minCommit, r.Sequenced+1)
 	}
