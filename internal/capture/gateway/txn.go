@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -24,6 +25,8 @@ const (
 	markerPrefix = "\xff\xffrangefeed/txn/"
 	// A request with an id also locks its marker with one of these suffixes, which tells its outcome.
 	writtenSuffix, failedSuffix = "/written", "/failed"
+	// It locks its marker with requestSuffix too, both alone and followed by its digest. Ids from before digests have neither.
+	requestSuffix = "/request/"
 )
 
 var errAnswered = errors.New("a transaction with this id has committed")
@@ -105,6 +108,9 @@ func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
 			} else if first != 0 {
 				return t.firstAnswer(ctx, tx, first)
 			}
+			if err := errors.Join(tx.Lock(t.outcomeMarker(requestSuffix)), tx.Lock(t.requestMarker())); err != nil {
+				return err
+			}
 		}
 		switch failure, err = t.check(ctx, tx); {
 		case err != nil:
@@ -127,9 +133,37 @@ func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
 
 func (t txn) outcomeMarker(suffix string) []byte { return slices.Concat(t.marker, []byte(suffix)) }
 
+// requestMarker returns a key that stands for the id with these conditions and writes, in any order and spelling.
+func (t txn) requestMarker() []byte {
+	var entries []string
+	for _, c := range t.conditions {
+		entries = append(entries, fmt.Sprintf("if %x %x %t", sha256.Sum256(c.key), sha256.Sum256(c.value), c.absent))
+	}
+	for _, w := range t.writes {
+		entries = append(entries, fmt.Sprintf("write %x %x %t", sha256.Sum256(w.Key), sha256.Sum256(w.Value), w.Delete))
+	}
+	slices.Sort(entries)
+	return fmt.Appendf(t.outcomeMarker(requestSuffix), "%x", sha256.Sum256([]byte(strings.Join(entries, "\n"))))
+}
+
+// checkSame refuses a request that is not the one which committed this id's marker.
+func (t txn) checkSame(ctx context.Context, tx *kv.Txn, first kv.Timestamp) error {
+	if ts, err := tx.Once(ctx, t.requestMarker()); err != nil || ts == first {
+		return err
+	}
+	if ts, err := tx.Once(ctx, t.outcomeMarker(requestSuffix)); err != nil || ts != first {
+		return err
+	}
+	return httpapi.Errorf(http.StatusUnprocessableEntity, "refused",
+		"this id was used at %d for another request, with other conditions or writes, so nothing was written; give each request its own id", first)
+}
+
 // firstAnswer finds the outcome of the request that committed this id's marker. One
 // marker's absence proves nothing, since the horizon may pass that commit at any moment.
 func (t txn) firstAnswer(ctx context.Context, tx *kv.Txn, first kv.Timestamp) error {
+	if err := t.checkSame(ctx, tx, first); err != nil {
+		return err
+	}
 	if ts, err := tx.Once(ctx, t.outcomeMarker(writtenSuffix)); err != nil || ts == first {
 		return cmp.Or(err, errAnswered)
 	}
