@@ -30,6 +30,7 @@ type oneCall struct {
 	read      uint64
 	mutations []*kvrpcpb.Mutation // By key.
 	blind     map[string]bool     // The keys that need no check for conflicts.
+	hasRead   bool
 }
 
 // An attempt is a oneCall under one start timestamp.
@@ -54,6 +55,10 @@ type verdict struct {
 func (c oneCall) commit(ctx context.Context, start Timestamp) (_ Timestamp, err error) {
 	began, setbacks := time.Now(), 0
 	for tries := 0; setbacks < maxSetbacks; tries, start = tries+1, 0 {
+		if tries > 0 && c.hasRead && len(c.blind) == len(c.mutations) {
+			// The new start may be of a later timeline than the reads, and a blind part does not name those.
+			c.blind = nil
+		}
 		parts, anchors, err := c.divide(ctx)
 		if err == nil && start == 0 {
 			start, err = c.db.timestamps(ctx, 1)

@@ -20,7 +20,10 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sequence"
 )
 
-var errEnded = errors.New("the transaction has already been sent: begin another")
+var (
+	errEnded        = errors.New("the transaction has already been sent: Commit gives its outcome")
+	errNotCommitted = errors.New("the transaction has not committed, and never will: begin another")
+)
 
 // A Txn is a transaction at snapshot isolation. It reads as of its start, and sees its own writes. It sends
 // those only in Commit, so one that is abandoned needs no rollback. It is not safe for concurrent use.
@@ -30,7 +33,11 @@ type Txn struct {
 	stock     *transaction.KVTxn
 	mutations map[string]*kvrpcpb.Mutation
 	blind     map[string]bool // The keys that only Overwrite has written.
+	hasRead   bool
 	ended     bool
+	// committed and failure are what Commit has last returned.
+	committed Timestamp
+	failure   error
 }
 
 // Begin starts a transaction. DB.Update also commits it, and retries conflicts.
@@ -63,6 +70,7 @@ func (t *Txn) Get(ctx context.Context, key []byte) (value []byte, found bool, er
 
 // BatchGet returns the values of those keys that have one. It asks all their ranges at once.
 func (t *Txn) BatchGet(ctx context.Context, keys ...[]byte) (map[string][]byte, error) {
+	t.hasRead = true
 	values, err := t.db.batchGet(ctx, t.Start(), keys)
 	if err != nil {
 		return nil, err
@@ -114,6 +122,7 @@ func (t *Txn) Scan(ctx context.Context, start, end []byte, each func(key, value 
 	if t.ended {
 		return errEnded
 	}
+	t.hasRead = true
 	// The stock client's own merge repeats rows if its transaction is written to meanwhile.
 	var own []string
 	for key := range t.mutations {
@@ -153,7 +162,8 @@ func (t *Txn) Set(key, value []byte) error { return t.write(Write{Key: key, Valu
 func (t *Txn) Delete(key []byte) error { return t.write(Write{Key: key, Delete: true}) }
 
 // Overwrite makes a write that does not depend on its key's value. In a sequenced commit it conflicts with no other
-// transaction, as in [DB.Write]. It still may if this one has used Set, Delete or Lock on a key of the same range.
+// transaction, as in [DB.Write]. It still may if this one has used Set, Delete or Lock on a key of the same range,
+// or if it has read and its first attempt is dropped.
 func (t *Txn) Overwrite(w Write) error {
 	blind := t.mutations[string(w.Key)] == nil || t.blind[string(w.Key)]
 	if err := t.write(w); err != nil || !blind {
@@ -203,16 +213,30 @@ func (t *Txn) add(op kvrpcpb.Op, key, value []byte) error {
 // that the cluster asks for. A transaction that is too large for one call commits in two phases.
 //
 // After an *UnknownError the transaction may have committed. After any other error it has not, and never will.
+// A later call gives the same outcome, and first asks the stores again if that is unknown.
 func (t *Txn) Commit(ctx context.Context) (Timestamp, error) {
-	if t.ended {
-		return 0, errEnded
+	if !t.ended {
+		t.ended = true
+		t.committed, t.failure = t.send(ctx)
+	} else if unknown, ok := errors.AsType[*UnknownError](t.failure); ok {
+		switch ts, err := unknown.Resolve(ctx); {
+		case err != nil:
+			t.failure = &UnknownError{err, unknown.resolve}
+		case ts == 0:
+			t.failure = errNotCommitted
+		default:
+			t.committed, t.failure = ts, nil
+		}
 	}
-	defer func() { t.ended = true }()
+	return t.committed, t.failure
+}
+
+func (t *Txn) send(ctx context.Context) (Timestamp, error) {
 	if len(t.mutations) == 0 {
 		return 0, nil
 	}
 	if t.db.advice.Sequenced() {
-		call := oneCall{db: t.db, read: sequence.Blind, blind: t.blind}
+		call := oneCall{db: t.db, read: sequence.Blind, blind: t.blind, hasRead: t.hasRead}
 		call.mutations = slices.SortedFunc(maps.Values(t.mutations), func(a, b *kvrpcpb.Mutation) int { return bytes.Compare(a.Key, b.Key) })
 		var start Timestamp
 		if t.stock != nil {
