@@ -67,6 +67,9 @@ type SinkReport struct {
 	// Discarded is when the destination last recorded that it gave up a change, or zero.
 	// The cluster keeps the latest, even from a question. See [SinkDiscardsLost].
 	Discarded *Timestamp
+	// Owned is, in a question, when the destination's last owner started. A cluster that has been restored or recovered
+	// since then refuses any Length, and a Discarded from before that.
+	Owned *Timestamp
 	// Length measures the destination's log of progress, if it has one, and only a loss makes it fall. Nil leaves the last that was reported. See [SinkRecordsLost].
 	Length *uint64
 	// SetBack moves the holds of some consumers of Intervals back, as no Ack does, for a destination
@@ -120,8 +123,8 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	report := &pb.SinkReport{
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
 		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
-		Length: r.Length,
-		Place:  r.Place,
+		Length: r.Length, Owned: (*uint64)(r.Owned),
+		Place: r.Place,
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
 		consumer := &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()}

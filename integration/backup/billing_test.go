@@ -26,10 +26,11 @@ func TestThePeriodOfTheLastBackupClosesAfterADefaultRestore(t *testing.T) {
 func closeThePeriodOfTheLastBackup(t *testing.T, restoreFlags func(older client.Timestamp) []string) {
 	const period = time.Second
 	s, dir, postgres := start(t, cluster.Config{}), t.TempDir(), outside.StartPostgres(t)
-	bill := func(from *site, until client.Timestamp, more ...string) {
-		from.begin(append([]string{"sink", "postgres", "--name", "billing", "--url", postgres.URL, "--table", "invoices", "--prefix", "invoice/",
-			"--history", "--period", period.String(), "--until", until.String()}, more...)...).succeeds()
+	begin := func(from *site, until client.Timestamp, more ...string) *command {
+		return from.begin(append([]string{"sink", "postgres", "--name", "billing", "--url", postgres.URL, "--table", "invoices", "--prefix", "invoice/",
+			"--history", "--period", period.String(), "--until", until.String()}, more...)...)
 	}
+	bill := func(from *site, until client.Timestamp, more ...string) { begin(from, until, more...).succeeds() }
 	bill(s, s.now())
 	older := s.begin("backup", "--to", dir, "--json").succeeds().TS
 	bill(s, older.Add(period))
@@ -41,7 +42,9 @@ func closeThePeriodOfTheLastBackup(t *testing.T, restoreFlags func(older client.
 	r := start(t, cluster.Config{})
 	loss := r.begin(append(append([]string{"restore", "--from", dir}, restoreFlags(older)...), "--json")...).succeeds().Losses[0]
 	r.begin("kv", "put", "invoice/2", "1").succeeds()
-	bill(r, r.now().Add(period), "--accept-loss", loss.ID)
+	refused := begin(r, r.now(), "--accept-loss", loss.ID)
+	refused.fails(1, "--discards-repeated")
+	bill(r, r.now().Add(period), "--accept-loss", loss.ID, "--discards-repeated", lastDiscard.FindStringSubmatch(refused.stderr())[1])
 	conn, err := pgx.Connect(t.Context(), postgres.URL)
 	must(t, err)
 	var billed int

@@ -12,6 +12,7 @@
 //	standby/CLUSTER/TS              how far a standby had come at its timestamp TS
 //	standby/CLUSTER/forgotten       what is left of a standby whose notes were removed
 //	handover/N                      the Nth step in passing the right to write to a standby
+//	ids/TS/RANDOM                   some of the transactions' ids that the demotion at TS passes on
 //
 // # Invariants
 //

@@ -38,6 +38,9 @@ func (c *Cluster) Demote(ctx context.Context, to *archive.Archive, force bool) (
 		return nil, err
 	}
 	onlyStop, d := force || h.Promoted != 0, c.latest.Load().Lineage.GetDemotion()
+	if !onlyStop && !c.latest.Load().Carries {
+		return nil, fmt.Errorf("%w. Nothing was changed", errCannotCarry)
+	}
 	if d == nil {
 		if !onlyStop {
 			if err := c.awaitStandby(ctx, to); err != nil {
@@ -121,13 +124,18 @@ func (c *Cluster) beginDemotion(ctx context.Context, to *archive.Archive) (*pb.D
 
 // completeDemotion records the demotion in the location, once the log has every commit.
 func (c *Cluster) completeDemotion(ctx context.Context, to *archive.Archive, final timestamp.TS) error {
+	c.log.Info("passing on the transactions' ids")
+	ids, err := c.exportIDs(ctx, to, final)
+	if err != nil {
+		return err
+	}
 	c.log.Info("waiting for the log to reach the end of the history")
 	return c.useLocation(ctx, func() error {
 		last, err := to.Tail(c.id(), final-1).Next(ctx, final)
 		if err != nil {
 			return err
 		}
-		now, err := c.survey(ctx)
+		now, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{Carried: true})
 		switch {
 		case err != nil:
 			return err
@@ -136,7 +144,9 @@ func (c *Cluster) completeDemotion(ctx context.Context, to *archive.Archive, fin
 		case last.Until < final:
 			return cmp.Or(last.Obstacle, fmt.Errorf("the log has yet to reach %s: see that `rangefeed sink backup` is running", archive.Moment(final)))
 		}
-		return to.CompleteDemotion(ctx, &pb.ArchiveOrigin{Cluster: c.id(), Ts: uint64(final), Timelines: now.Origin.Timelines, Consumers: consumersOf(now.Origin)})
+		origin := now.Origin
+		origin.Consumers, origin.Ts, origin.Carried.Ids = consumersOf(origin), uint64(final), ids
+		return to.CompleteDemotion(ctx, origin)
 	})
 }
 

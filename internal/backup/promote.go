@@ -104,6 +104,11 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 		if err := s.prove(ctx, true); err != nil {
 			return err
 		}
+		if taken, err := s.takeCarried(ctx, demotion, o.Force); err != nil {
+			return err
+		} else if !taken {
+			demotion = nil
+		}
 	}
 	if err := s.callRoll(ctx, o.RollCall, func() (uint64, error) { return s.from.BeginPromotion(ctx, s.id(), demotion) },
 		func(asked uint64) error { return s.from.Promote(ctx, s.id(), demotion, asked, o.NotPromoted) }); err != nil {
@@ -134,6 +139,7 @@ func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin) error {
 		known := r.Parent
 		if r.Standby.Lossless {
 			known = demotion
+			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks()}
 		}
 		r.Parent.Timelines, r.Parent.Consumers = archive.TimelinesUpTo(known, r.Standby.Timelines, timestamp.TS(r.At)), known.Consumers
 		r.Standby.Timelines = nil

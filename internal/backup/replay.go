@@ -33,6 +33,7 @@ type batch struct {
 	files    int
 	rawBytes uint64
 	sum      *pb.ArchiveSum
+	ofIDs    bool   // The records are commits of keys that were only locked.
 	meter    *Meter // If set, it is told of what has been sent.
 }
 
@@ -181,7 +182,11 @@ func (r *restore) send(ctx context.Context, b batch) error {
 		if len(changes) == 0 {
 			return p.span.End, nil
 		}
-		resp, err := store.Load(ctx, &pb.LoadRequest{Target: target, Start: p.span.Start, End: p.span.End, Changes: changes})
+		load := store.Load
+		if b.ofIDs {
+			load = store.LoadIDs
+		}
+		resp, err := load(ctx, &pb.LoadRequest{Target: target, Start: p.span.Start, End: p.span.End, Changes: changes})
 		if err == nil && b.meter != nil && bytes.Equal(resp.End, p.span.End) {
 			b.meter.Add(uint64(len(changes)))
 		}

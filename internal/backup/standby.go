@@ -227,7 +227,7 @@ func (s *standby) learnConsumers(ctx context.Context) error {
 		if b.Manifest != nil && b.TS <= s.reached() {
 			return s.update(ctx, func(r *pb.RestoreRecord) error {
 				if !r.Standby.Sealed {
-					r.Parent.Consumers = consumersOf(b.Manifest.Origin)
+					r.Parent.Consumers, r.Parent.Lineage = consumersOf(b.Manifest.Origin), b.Manifest.Origin.Lineage
 				}
 				return nil
 			})

@@ -7,7 +7,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/control/horizon"
+	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -25,7 +27,7 @@ func (s backupService) admit(cluster uint64) error {
 	return status.Errorf(codes.Aborted, "this is cluster %d, and not %d", s.quorum.ClusterID(), cluster)
 }
 
-func (s backupService) Survey(ctx context.Context, _ *pb.SurveyRequest) (*pb.SurveyResponse, error) {
+func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.SurveyResponse, error) {
 	holds, err := s.latestHorizon(ctx)
 	if err != nil {
 		return nil, unavailable(err)
@@ -44,6 +46,18 @@ func (s backupService) Survey(ctx context.Context, _ *pb.SurveyRequest) (*pb.Sur
 	resp := &pb.SurveyResponse{
 		Origin: &pb.ArchiveOrigin{Cluster: s.quorum.ClusterID(), Ts: uint64(now), Timelines: timelines, Consumers: s.policy().List(holds, "")},
 		Stores: map[uint64]string{}, Restore: s.restore.Local(), Lineage: s.oracle.Lineage().Lineage, Horizon: holds.Horizon,
+	}
+	resp.Origin.Lineage = s.oracle.Lineage().Heritage(0, timestamp.Max)
+	resp.Carries = s.node.Version.Active() >= version.Recorded
+	if req.Carried {
+		reports, err := s.sinks.Get(ctx)
+		if err != nil {
+			return nil, unavailable(err)
+		}
+		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Horizon: holds.Horizon}
+		for _, h := range resp.Origin.Consumers {
+			h.Place = horizon.Find(holds, h.Name).GetPlace()
+		}
 	}
 	for _, e := range s.roster.Local().Stores {
 		if e.Info.Reachable() && s.live.Up(e.Info.Id) {

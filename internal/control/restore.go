@@ -12,6 +12,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/control/horizon"
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
+	"github.com/rangefeed/rangefeed/internal/control/sinks"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -136,7 +138,8 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 		}
 		if err := s.oracle.Declare(ctx, oracle.Break{
 			Timeline: req.Timeline, Parent: &pb.Ancestor{ClusterId: r.Parent.Cluster}, Inherited: r.Parent.Timelines, LostFrom: timestamp.TS(r.At),
-			Cause: causeOfLoss(r),
+			Cause: causeOfLoss(r), HasSinks: r.Parent.Carried != nil,
+			Heritage: timeline.Lineage{Lineage: r.Parent.Lineage}.Heritage(timestamp.TS(r.Parent.Ts), timestamp.TS(r.At)),
 		}); err != nil {
 			return nil, unavailable(err)
 		}
@@ -146,6 +149,9 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 	}
 	now, err := s.now(ctx)
 	if err != nil {
+		return nil, unavailable(err)
+	}
+	if err := s.sinks.Update(ctx, func(own *pb.SinksRecord) error { sinks.Inherit(own, r.Parent.Carried.GetSinks(), now); return nil }); err != nil {
 		return nil, unavailable(err)
 	}
 	s.node.Log.Info("the restore is complete", "parent", r.Parent.Cluster, "at", r.At)

@@ -3,6 +3,7 @@ package sink
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -159,7 +160,7 @@ func (d *discards) checkDiscardsKept(ctx context.Context, w Writer, p Progress) 
 		return p.Discarded, nil
 	}
 	question := questionOf(d.cfg.Consumer(), p)
-	question.Discarded = new(p.Discarded)
+	question.Discarded, question.Owned = new(p.Discarded), p.owned()
 	err := d.source.ReportSink(ctx, question)
 	if repeated := d.cfg.DiscardsRepeated; repeated != nil && hasCode(err, client.SinkDiscardsLost) {
 		if *repeated > d.asOf {
@@ -177,11 +178,25 @@ func (d *discards) checkDiscardsKept(ctx context.Context, w Writer, p Progress) 
 		own := d.reporter.current()
 		question.Place, question.Intervals, question.SetBack = own.Place, own.Intervals, holds
 		_ = d.source.ReportSink(ctx, question)
+		if lost := d.unacceptedLoss(ctx, p); lost != nil { // That explains the rest, and has an exit code of its own.
+			return 0, lost
+		}
 		return 0, fmt.Errorf("%w, and could bill what was given up; nothing has been changed: give --discard KEY@TS for each version that was discarded since the backup, "+
-			"as the sink's log has them, or --discard-row KEY@TS where that says row=true, and --discards-repeated with that timestamp; "+
+			"as the sink's log has them, or --discard-row KEY@TS where that says row=true, and --discards-repeated with that timestamp, which is all that it takes if the destination has lost no discard; "+
 			"an earlier release's log does not mark its rows, so for that see \"Restoring\" in docs/sinks/postgres.md", err)
 	}
 	return *question.Discarded, ctx.Err()
+}
+
+// unacceptedLoss returns the cluster's refusal of p's changes, if that is for a declared loss.
+func (d *discards) unacceptedLoss(ctx context.Context, p Progress) error {
+	trial, err := d.source.read(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: d.cfg.Until, Keys: d.cfg.Keys})
+	if errors.As(err, new(*client.DataLostError)) {
+		return err
+	} else if err == nil {
+		trial.Close()
+	}
+	return nil
 }
 
 // maxGivenUpBytes bounds what an instance remembers of its own discards.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/rangefeed/rangefeed/client"
 )
@@ -82,6 +83,28 @@ func (g *lossGuard) checkLength(ctx context.Context, w Writer, p Progress) error
 		return errors.New("the cluster knows of a commit that the destination did not have")
 	}
 	return g.lostTogether("the cluster knows of a later commit")
+}
+
+// renumberIfUnknown follows checkLength. If the cluster cannot know which numbers the destination has used, it has that use none of them again.
+func (g *lossGuard) renumberIfUnknown(ctx context.Context, p Progress) (Progress, error) {
+	if !g.needs.Numbered || g.owner.claimed {
+		return p, nil
+	}
+	question := questionOf(g.cfg.Consumer(), p)
+	question.Length, question.Owned = new(uint64(math.MaxUint64)), p.owned()
+	if hasCode(g.source.ReportSink(ctx, question), client.SinkRecordsLost) {
+		g.cfg.Log.Warn("beginning a new stream, since the cluster has been restored or recovered and does not know which numbers the last one has used")
+		p.Renumbered++
+	}
+	return p, ctx.Err()
+}
+
+// owned returns when the last owner of stored progress started, or nil if the progress is new.
+func (p Progress) owned() *client.Timestamp {
+	if p.Owner == "" {
+		return nil
+	}
+	return &p.OwnerStarted
 }
 
 func (g *lossGuard) lostTogether(evidence string) error {

@@ -38,6 +38,8 @@ type Progress struct {
 	Formerly string `json:"formerly,omitempty"`
 	// Discarded is when a commit last gave a change up. The cluster keeps it too, and so knows a backup from before.
 	Discarded client.Timestamp `json:"discarded,omitempty"`
+	// Renumbered rises when a destination with Needs.Numbered must begin a new sequence of numbers.
+	Renumbered uint64 `json:"renumbered,omitempty"`
 	// Unlogged identifies, by their CorrectedBy, discards that are committed but may not have been
 	// printed for the operator. After a crash, the sink prints them again.
 	Unlogged client.Timestamp `json:"unlogged,omitempty"`

@@ -61,3 +61,11 @@ func (b bulkService) LoadRows(ctx context.Context, req *pb.LoadRowsRequest) (*pb
 func (b bulkService) Count(ctx context.Context, req *pb.CountRequest) (*pb.CountResponse, error) {
 	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.CountResponse, error) { return s.bulk.Count(ctx, req) })
 }
+
+func (b bulkService) ReadIDs(ctx context.Context, req *pb.ReadIDsRequest) (*pb.ReadIDsResponse, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.ReadIDsResponse, error) { return s.bulk.ReadIDs(ctx, req) })
+}
+
+func (b bulkService) LoadIDs(ctx context.Context, req *pb.LoadRequest) (*pb.LoadResponse, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.LoadResponse, error) { return s.bulk.LoadIDs(ctx, req) })
+}

@@ -20,3 +20,22 @@ func (c Chain) Inherit(parent Chain, ts timestamp.TS, id uint64) Chain {
 	since := &pb.Timeline{Id: id, Began: uint64(ts), Settled: settled, Heard: settled, Mark: c[len(c)-1].Mark}
 	return slices.Concat(parent.Recent(), own, Chain{since})
 }
+
+// Heritage returns what a cluster passes on to one that is given its history above from, and at or below until.
+func (l Lineage) Heritage(from, until timestamp.TS) *pb.Lineage {
+	return &pb.Lineage{Ancestors: l.GetAncestors(), Losses: l.Unaccepted(from, until, nil), SinksUnknownUntil: l.GetSinksUnknownUntil()}
+}
+
+// Inherit returns the lineage with a parent's Heritage before its own.
+func (l Lineage) Inherit(heritage *pb.Lineage) Lineage {
+	next := l.ForgetSinks(timestamp.TS(heritage.GetSinksUnknownUntil()))
+	next.Ancestors, next.Losses = slices.Concat(heritage.GetAncestors(), next.Ancestors), slices.Concat(heritage.GetLosses(), next.Losses)
+	return next
+}
+
+// ForgetSinks returns the lineage of a cluster that may lack what sinks have reported up to ts.
+func (l Lineage) ForgetSinks(ts timestamp.TS) Lineage {
+	next := l.clone()
+	next.SinksUnknownUntil = max(next.SinksUnknownUntil, uint64(ts))
+	return next
+}

@@ -361,8 +361,12 @@ type ArchiveOrigin struct {
 	Cluster uint64                 `protobuf:"varint,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Ts      uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Oldest first. The backup's timestamp lies in the last.
-	Timelines     []*Timeline `protobuf:"bytes,3,rep,name=timelines,proto3" json:"timelines,omitempty"`
-	Consumers     []*Hold     `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	Timelines []*Timeline `protobuf:"bytes,3,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	Consumers []*Hold     `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	// What a descendant inherits of the cluster's lineage.
+	Lineage *Lineage `protobuf:"bytes,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Only a demotion has this, from cluster version 3 on.
+	Carried       *ArchiveCarried `protobuf:"bytes,6,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +429,128 @@ func (x *ArchiveOrigin) GetConsumers() []*Hold {
 	return nil
 }
 
+func (x *ArchiveOrigin) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *ArchiveOrigin) GetCarried() *ArchiveCarried {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
+// ArchiveCarried is what a switchover passes on beside the log.
+type ArchiveCarried struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sinks []*SinkEntry           `protobuf:"bytes,1,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	// The paths of the ArchiveIDs, which have every id that the stores remember.
+	Ids           []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	Horizon       uint64   `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCarried) Reset() {
+	*x = ArchiveCarried{}
+	mi := &file_archive_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCarried) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCarried) ProtoMessage() {}
+
+func (x *ArchiveCarried) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCarried.ProtoReflect.Descriptor instead.
+func (*ArchiveCarried) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ArchiveCarried) GetSinks() []*SinkEntry {
+	if x != nil {
+		return x.Sinks
+	}
+	return nil
+}
+
+func (x *ArchiveCarried) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ArchiveCarried) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+// ArchiveIDs has commits of keys that were only locked, which is how stores remember transactions' ids.
+type ArchiveIDs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A block in key order, with a put of no value for each.
+	Commits       []byte `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveIDs) Reset() {
+	*x = ArchiveIDs{}
+	mi := &file_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveIDs) ProtoMessage() {}
+
+func (x *ArchiveIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveIDs.ProtoReflect.Descriptor instead.
+func (*ArchiveIDs) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ArchiveIDs) GetCommits() []byte {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
 // ArchiveManifest makes a backup complete.
 type ArchiveManifest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -441,7 +567,7 @@ type ArchiveManifest struct {
 
 func (x *ArchiveManifest) Reset() {
 	*x = ArchiveManifest{}
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +579,7 @@ func (x *ArchiveManifest) String() string {
 func (*ArchiveManifest) ProtoMessage() {}
 
 func (x *ArchiveManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +592,7 @@ func (x *ArchiveManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveManifest.ProtoReflect.Descriptor instead.
 func (*ArchiveManifest) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{7}
+	return file_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchiveManifest) GetOrigin() *ArchiveOrigin {
@@ -524,7 +650,7 @@ type ArchiveSegment struct {
 
 func (x *ArchiveSegment) Reset() {
 	*x = ArchiveSegment{}
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +662,7 @@ func (x *ArchiveSegment) String() string {
 func (*ArchiveSegment) ProtoMessage() {}
 
 func (x *ArchiveSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +675,7 @@ func (x *ArchiveSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveSegment.ProtoReflect.Descriptor instead.
 func (*ArchiveSegment) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{8}
+	return file_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveSegment) GetCluster() uint64 {
@@ -622,7 +748,7 @@ type ArchiveChanges struct {
 
 func (x *ArchiveChanges) Reset() {
 	*x = ArchiveChanges{}
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +760,7 @@ func (x *ArchiveChanges) String() string {
 func (*ArchiveChanges) ProtoMessage() {}
 
 func (x *ArchiveChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +773,7 @@ func (x *ArchiveChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChanges.ProtoReflect.Descriptor instead.
 func (*ArchiveChanges) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{9}
+	return file_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveChanges) GetFile() *ArchiveRef {
@@ -682,7 +808,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\frangefeed.v1\x1a\rcontrol.proto\"(\n" +
+	"\rarchive.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\rlineage.proto\x1a\fquorum.proto\"(\n" +
 	"\fArchiveOwner\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\"%\n" +
 	"\vArchiveData\x12\x16\n" +
@@ -703,12 +829,21 @@ const file_archive_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
 	"\x03sum\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\"?\n" +
 	"\fArchiveIndex\x12/\n" +
-	"\x05spans\x18\x01 \x03(\v2\x19.rangefeed.v1.ArchiveRowsR\x05spans\"\xa1\x01\n" +
+	"\x05spans\x18\x01 \x03(\v2\x19.rangefeed.v1.ArchiveRowsR\x05spans\"\x8a\x02\n" +
 	"\rArchiveOrigin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x124\n" +
 	"\ttimelines\x18\x03 \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\x120\n" +
-	"\tconsumers\x18\x04 \x03(\v2\x12.rangefeed.v1.HoldR\tconsumers\"\xce\x01\n" +
+	"\tconsumers\x18\x04 \x03(\v2\x12.rangefeed.v1.HoldR\tconsumers\x12/\n" +
+	"\alineage\x18\x05 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x126\n" +
+	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\"k\n" +
+	"\x0eArchiveCarried\x12-\n" +
+	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"&\n" +
+	"\n" +
+	"ArchiveIDs\x12\x18\n" +
+	"\acommits\x18\x01 \x01(\fR\acommits\"\xce\x01\n" +
 	"\x0fArchiveManifest\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12.\n" +
 	"\x05pages\x18\x02 \x03(\v2\x18.rangefeed.v1.ArchiveRefR\x05pages\x12*\n" +
@@ -744,7 +879,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_archive_proto_goTypes = []any{
 	(*ArchiveOwner)(nil),    // 0: rangefeed.v1.ArchiveOwner
 	(*ArchiveData)(nil),     // 1: rangefeed.v1.ArchiveData
@@ -753,29 +888,36 @@ var file_archive_proto_goTypes = []any{
 	(*ArchiveRows)(nil),     // 4: rangefeed.v1.ArchiveRows
 	(*ArchiveIndex)(nil),    // 5: rangefeed.v1.ArchiveIndex
 	(*ArchiveOrigin)(nil),   // 6: rangefeed.v1.ArchiveOrigin
-	(*ArchiveManifest)(nil), // 7: rangefeed.v1.ArchiveManifest
-	(*ArchiveSegment)(nil),  // 8: rangefeed.v1.ArchiveSegment
-	(*ArchiveChanges)(nil),  // 9: rangefeed.v1.ArchiveChanges
-	(*Timeline)(nil),        // 10: rangefeed.v1.Timeline
-	(*Hold)(nil),            // 11: rangefeed.v1.Hold
+	(*ArchiveCarried)(nil),  // 7: rangefeed.v1.ArchiveCarried
+	(*ArchiveIDs)(nil),      // 8: rangefeed.v1.ArchiveIDs
+	(*ArchiveManifest)(nil), // 9: rangefeed.v1.ArchiveManifest
+	(*ArchiveSegment)(nil),  // 10: rangefeed.v1.ArchiveSegment
+	(*ArchiveChanges)(nil),  // 11: rangefeed.v1.ArchiveChanges
+	(*Timeline)(nil),        // 12: rangefeed.v1.Timeline
+	(*Hold)(nil),            // 13: rangefeed.v1.Hold
+	(*Lineage)(nil),         // 14: rangefeed.v1.Lineage
+	(*SinkEntry)(nil),       // 15: rangefeed.v1.SinkEntry
 }
 var file_archive_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ArchiveRows.file:type_name -> rangefeed.v1.ArchiveRef
 	3,  // 1: rangefeed.v1.ArchiveRows.sum:type_name -> rangefeed.v1.ArchiveSum
 	4,  // 2: rangefeed.v1.ArchiveIndex.spans:type_name -> rangefeed.v1.ArchiveRows
-	10, // 3: rangefeed.v1.ArchiveOrigin.timelines:type_name -> rangefeed.v1.Timeline
-	11, // 4: rangefeed.v1.ArchiveOrigin.consumers:type_name -> rangefeed.v1.Hold
-	6,  // 5: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	2,  // 6: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 7: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
-	9,  // 8: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
-	2,  // 9: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 10: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 3: rangefeed.v1.ArchiveOrigin.timelines:type_name -> rangefeed.v1.Timeline
+	13, // 4: rangefeed.v1.ArchiveOrigin.consumers:type_name -> rangefeed.v1.Hold
+	14, // 5: rangefeed.v1.ArchiveOrigin.lineage:type_name -> rangefeed.v1.Lineage
+	7,  // 6: rangefeed.v1.ArchiveOrigin.carried:type_name -> rangefeed.v1.ArchiveCarried
+	15, // 7: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
+	6,  // 8: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	2,  // 9: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 10: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
+	11, // 11: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
+	2,  // 12: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 13: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -784,13 +926,15 @@ func file_archive_proto_init() {
 		return
 	}
 	file_control_proto_init()
+	file_lineage_proto_init()
+	file_quorum_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -661,6 +661,127 @@ func (x *CountResponse) GetLeader() *LeaderPoint {
 	return nil
 }
 
+type ReadIDsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *StreamTarget          `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Start         []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Until         uint64                 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIDsRequest) Reset() {
+	*x = ReadIDsRequest{}
+	mi := &file_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIDsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIDsRequest) ProtoMessage() {}
+
+func (x *ReadIDsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIDsRequest.ProtoReflect.Descriptor instead.
+func (*ReadIDsRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadIDsRequest) GetTarget() *StreamTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *ReadIDsRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ReadIDsRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ReadIDsRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type ReadIDsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   *ArchiveIDs            `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
+	// The keys below this are read. It is the span's end if all are.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIDsResponse) Reset() {
+	*x = ReadIDsResponse{}
+	mi := &file_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIDsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIDsResponse) ProtoMessage() {}
+
+func (x *ReadIDsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIDsResponse.ProtoReflect.Descriptor instead.
+func (*ReadIDsResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadIDsResponse) GetIds() *ArchiveIDs {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ReadIDsResponse) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type UpdateStandbyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        *RestoreRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -671,7 +792,7 @@ type UpdateStandbyResponse struct {
 
 func (x *UpdateStandbyResponse) Reset() {
 	*x = UpdateStandbyResponse{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +804,7 @@ func (x *UpdateStandbyResponse) String() string {
 func (*UpdateStandbyResponse) ProtoMessage() {}
 
 func (x *UpdateStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +817,7 @@ func (x *UpdateStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStandbyResponse.ProtoReflect.Descriptor instead.
 func (*UpdateStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateStandbyResponse) GetRecord() *RestoreRecord {
@@ -723,7 +844,7 @@ type DemoteRequest struct {
 
 func (x *DemoteRequest) Reset() {
 	*x = DemoteRequest{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +856,7 @@ func (x *DemoteRequest) String() string {
 func (*DemoteRequest) ProtoMessage() {}
 
 func (x *DemoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +869,7 @@ func (x *DemoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemoteRequest.ProtoReflect.Descriptor instead.
 func (*DemoteRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DemoteRequest) GetCluster() uint64 {
@@ -766,14 +887,16 @@ func (x *DemoteRequest) GetDemotion() *Demotion {
 }
 
 type SurveyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for the origin's carried, without ids.
+	Carried       bool `protobuf:"varint,1,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +908,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +921,14 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SurveyRequest) GetCarried() bool {
+	if x != nil {
+		return x.Carried
+	}
+	return false
 }
 
 type SurveyResponse struct {
@@ -810,15 +940,17 @@ type SurveyResponse struct {
 	// Absent unless a restore into this cluster has begun.
 	Restore *RestoreRecord `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
 	// At least as late as the origin's timelines.
-	Lineage       *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Horizon       uint64   `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Horizon uint64   `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Every node can pass on, and take over, an ArchiveCarried.
+	Carries       bool `protobuf:"varint,20,opt,name=carries,proto3" json:"carries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +962,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +975,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
+	return file_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SurveyResponse) GetOrigin() *ArchiveOrigin {
@@ -881,6 +1013,13 @@ func (x *SurveyResponse) GetHorizon() uint64 {
 	return 0
 }
 
+func (x *SurveyResponse) GetCarries() bool {
+	if x != nil {
+		return x.Carries
+	}
+	return false
+}
+
 type ProtectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"varint,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -892,7 +1031,7 @@ type ProtectRequest struct {
 
 func (x *ProtectRequest) Reset() {
 	*x = ProtectRequest{}
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1043,7 @@ func (x *ProtectRequest) String() string {
 func (*ProtectRequest) ProtoMessage() {}
 
 func (x *ProtectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1056,7 @@ func (x *ProtectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectRequest.ProtoReflect.Descriptor instead.
 func (*ProtectRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{13}
+	return file_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProtectRequest) GetCluster() uint64 {
@@ -949,7 +1088,7 @@ type ProtectResponse struct {
 
 func (x *ProtectResponse) Reset() {
 	*x = ProtectResponse{}
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1100,7 @@ func (x *ProtectResponse) String() string {
 func (*ProtectResponse) ProtoMessage() {}
 
 func (x *ProtectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1113,7 @@ func (x *ProtectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectResponse.ProtoReflect.Descriptor instead.
 func (*ProtectResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{14}
+	return file_backup_proto_rawDescGZIP(), []int{16}
 }
 
 // RestoreRecord is what control keeps of the one restore that a cluster can take.
@@ -999,7 +1138,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_backup_proto_msgTypes[15]
+	mi := &file_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1150,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[15]
+	mi := &file_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1163,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{15}
+	return file_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestoreRecord) GetCluster() uint64 {
@@ -1087,7 +1226,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_backup_proto_msgTypes[16]
+	mi := &file_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1238,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[16]
+	mi := &file_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1251,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{16}
+	return file_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishRestoreRequest) GetCluster() uint64 {
@@ -1181,20 +1320,30 @@ const file_backup_proto_rawDesc = "" +
 	"\rCountResponse\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x04rows\x122\n" +
 	"\achanges\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\achanges\x121\n" +
-	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"h\n" +
+	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\x82\x01\n" +
+	"\x0eReadIDsRequest\x122\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"O\n" +
+	"\x0fReadIDsResponse\x12*\n" +
+	"\x03ids\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"h\n" +
 	"\x15UpdateStandbyResponse\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.rangefeed.v1.RestoreRecordR\x06record\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\bR\breplaced\"]\n" +
 	"\rDemoteRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x122\n" +
-	"\bdemotion\x18\x02 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\"\x0f\n" +
-	"\rSurveyRequest\"\xc4\x02\n" +
+	"\bdemotion\x18\x02 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\")\n" +
+	"\rSurveyRequest\x12\x18\n" +
+	"\acarried\x18\x01 \x01(\bR\acarried\"\xde\x02\n" +
 	"\x0eSurveyResponse\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12@\n" +
 	"\x06stores\x18\x02 \x03(\v2(.rangefeed.v1.SurveyResponse.StoresEntryR\x06stores\x125\n" +
 	"\arestore\x18\x03 \x01(\v2\x1b.rangefeed.v1.RestoreRecordR\arestore\x12/\n" +
 	"\alineage\x18\x04 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x12\x18\n" +
-	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x1a9\n" +
+	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x18\n" +
+	"\acarries\x18\x14 \x01(\bR\acarries\x1a9\n" +
 	"\vStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +
@@ -1213,12 +1362,14 @@ const file_backup_proto_rawDesc = "" +
 	"\astandby\x18\a \x01(\v2\x1b.rangefeed.v1.StandbyRecordR\astandby\"L\n" +
 	"\x14FinishRestoreRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1a\n" +
-	"\btimeline\x18\x02 \x01(\x06R\btimeline2\x94\x02\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline2\x9e\x03\n" +
 	"\x04Bulk\x12@\n" +
 	"\x06Export\x12\x1b.rangefeed.v1.ExportRequest\x1a\x19.rangefeed.v1.ArchiveRows\x12=\n" +
 	"\x04Load\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse\x12I\n" +
 	"\bLoadRows\x12\x1d.rangefeed.v1.LoadRowsRequest\x1a\x1e.rangefeed.v1.LoadRowsResponse\x12@\n" +
-	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x1b.rangefeed.v1.CountResponse2\xd2\x04\n" +
+	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x1b.rangefeed.v1.CountResponse\x12F\n" +
+	"\aReadIDs\x12\x1c.rangefeed.v1.ReadIDsRequest\x1a\x1d.rangefeed.v1.ReadIDsResponse\x12@\n" +
+	"\aLoadIDs\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse2\xd2\x04\n" +
 	"\aBackups\x12C\n" +
 	"\x06Survey\x12\x1b.rangefeed.v1.SurveyRequest\x1a\x1c.rangefeed.v1.SurveyResponse\x12F\n" +
 	"\aProtect\x12\x1c.rangefeed.v1.ProtectRequest\x1a\x1d.rangefeed.v1.ProtectResponse\x12H\n" +
@@ -1241,7 +1392,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_backup_proto_goTypes = []any{
 	(*Location)(nil),              // 0: rangefeed.v1.Location
 	(*ExportRequest)(nil),         // 1: rangefeed.v1.ExportRequest
@@ -1252,74 +1403,83 @@ var file_backup_proto_goTypes = []any{
 	(*LoadRowsResponse)(nil),      // 6: rangefeed.v1.LoadRowsResponse
 	(*CountRequest)(nil),          // 7: rangefeed.v1.CountRequest
 	(*CountResponse)(nil),         // 8: rangefeed.v1.CountResponse
-	(*UpdateStandbyResponse)(nil), // 9: rangefeed.v1.UpdateStandbyResponse
-	(*DemoteRequest)(nil),         // 10: rangefeed.v1.DemoteRequest
-	(*SurveyRequest)(nil),         // 11: rangefeed.v1.SurveyRequest
-	(*SurveyResponse)(nil),        // 12: rangefeed.v1.SurveyResponse
-	(*ProtectRequest)(nil),        // 13: rangefeed.v1.ProtectRequest
-	(*ProtectResponse)(nil),       // 14: rangefeed.v1.ProtectResponse
-	(*RestoreRecord)(nil),         // 15: rangefeed.v1.RestoreRecord
-	(*FinishRestoreRequest)(nil),  // 16: rangefeed.v1.FinishRestoreRequest
-	nil,                           // 17: rangefeed.v1.SurveyResponse.StoresEntry
-	(*StreamTarget)(nil),          // 18: rangefeed.v1.StreamTarget
-	(*ArchiveRows)(nil),           // 19: rangefeed.v1.ArchiveRows
-	(*ArchiveSum)(nil),            // 20: rangefeed.v1.ArchiveSum
-	(*Demotion)(nil),              // 21: rangefeed.v1.Demotion
-	(*ArchiveOrigin)(nil),         // 22: rangefeed.v1.ArchiveOrigin
-	(*Lineage)(nil),               // 23: rangefeed.v1.Lineage
-	(*StandbyRecord)(nil),         // 24: rangefeed.v1.StandbyRecord
+	(*ReadIDsRequest)(nil),        // 9: rangefeed.v1.ReadIDsRequest
+	(*ReadIDsResponse)(nil),       // 10: rangefeed.v1.ReadIDsResponse
+	(*UpdateStandbyResponse)(nil), // 11: rangefeed.v1.UpdateStandbyResponse
+	(*DemoteRequest)(nil),         // 12: rangefeed.v1.DemoteRequest
+	(*SurveyRequest)(nil),         // 13: rangefeed.v1.SurveyRequest
+	(*SurveyResponse)(nil),        // 14: rangefeed.v1.SurveyResponse
+	(*ProtectRequest)(nil),        // 15: rangefeed.v1.ProtectRequest
+	(*ProtectResponse)(nil),       // 16: rangefeed.v1.ProtectResponse
+	(*RestoreRecord)(nil),         // 17: rangefeed.v1.RestoreRecord
+	(*FinishRestoreRequest)(nil),  // 18: rangefeed.v1.FinishRestoreRequest
+	nil,                           // 19: rangefeed.v1.SurveyResponse.StoresEntry
+	(*StreamTarget)(nil),          // 20: rangefeed.v1.StreamTarget
+	(*ArchiveRows)(nil),           // 21: rangefeed.v1.ArchiveRows
+	(*ArchiveSum)(nil),            // 22: rangefeed.v1.ArchiveSum
+	(*ArchiveIDs)(nil),            // 23: rangefeed.v1.ArchiveIDs
+	(*Demotion)(nil),              // 24: rangefeed.v1.Demotion
+	(*ArchiveOrigin)(nil),         // 25: rangefeed.v1.ArchiveOrigin
+	(*Lineage)(nil),               // 26: rangefeed.v1.Lineage
+	(*StandbyRecord)(nil),         // 27: rangefeed.v1.StandbyRecord
 }
 var file_backup_proto_depIdxs = []int32{
-	18, // 0: rangefeed.v1.ExportRequest.target:type_name -> rangefeed.v1.StreamTarget
+	20, // 0: rangefeed.v1.ExportRequest.target:type_name -> rangefeed.v1.StreamTarget
 	0,  // 1: rangefeed.v1.ExportRequest.location:type_name -> rangefeed.v1.Location
-	18, // 2: rangefeed.v1.LoadRequest.target:type_name -> rangefeed.v1.StreamTarget
-	18, // 3: rangefeed.v1.LoadRowsRequest.target:type_name -> rangefeed.v1.StreamTarget
+	20, // 2: rangefeed.v1.LoadRequest.target:type_name -> rangefeed.v1.StreamTarget
+	20, // 3: rangefeed.v1.LoadRowsRequest.target:type_name -> rangefeed.v1.StreamTarget
 	0,  // 4: rangefeed.v1.LoadRowsRequest.location:type_name -> rangefeed.v1.Location
-	19, // 5: rangefeed.v1.LoadRowsRequest.rows:type_name -> rangefeed.v1.ArchiveRows
+	21, // 5: rangefeed.v1.LoadRowsRequest.rows:type_name -> rangefeed.v1.ArchiveRows
 	4,  // 6: rangefeed.v1.LoadRowsRequest.leader:type_name -> rangefeed.v1.LeaderPoint
 	4,  // 7: rangefeed.v1.LoadRowsResponse.leader:type_name -> rangefeed.v1.LeaderPoint
-	18, // 8: rangefeed.v1.CountRequest.target:type_name -> rangefeed.v1.StreamTarget
+	20, // 8: rangefeed.v1.CountRequest.target:type_name -> rangefeed.v1.StreamTarget
 	4,  // 9: rangefeed.v1.CountRequest.leader:type_name -> rangefeed.v1.LeaderPoint
-	20, // 10: rangefeed.v1.CountResponse.rows:type_name -> rangefeed.v1.ArchiveSum
-	20, // 11: rangefeed.v1.CountResponse.changes:type_name -> rangefeed.v1.ArchiveSum
+	22, // 10: rangefeed.v1.CountResponse.rows:type_name -> rangefeed.v1.ArchiveSum
+	22, // 11: rangefeed.v1.CountResponse.changes:type_name -> rangefeed.v1.ArchiveSum
 	4,  // 12: rangefeed.v1.CountResponse.leader:type_name -> rangefeed.v1.LeaderPoint
-	15, // 13: rangefeed.v1.UpdateStandbyResponse.record:type_name -> rangefeed.v1.RestoreRecord
-	21, // 14: rangefeed.v1.DemoteRequest.demotion:type_name -> rangefeed.v1.Demotion
-	22, // 15: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	17, // 16: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
-	15, // 17: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
-	23, // 18: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
-	22, // 19: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
-	24, // 20: rangefeed.v1.RestoreRecord.standby:type_name -> rangefeed.v1.StandbyRecord
-	1,  // 21: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
-	2,  // 22: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
-	5,  // 23: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
-	7,  // 24: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
-	11, // 25: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
-	13, // 26: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
-	15, // 27: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
-	15, // 28: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
-	16, // 29: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
-	15, // 30: rangefeed.v1.Backups.UpdateStandby:input_type -> rangefeed.v1.RestoreRecord
-	10, // 31: rangefeed.v1.Backups.Demote:input_type -> rangefeed.v1.DemoteRequest
-	10, // 32: rangefeed.v1.Backups.UndoDemotion:input_type -> rangefeed.v1.DemoteRequest
-	19, // 33: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 34: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
-	6,  // 35: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
-	8,  // 36: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
-	12, // 37: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
-	14, // 38: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
-	15, // 39: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
-	15, // 40: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
-	15, // 41: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
-	9,  // 42: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
-	21, // 43: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
-	21, // 44: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
-	33, // [33:45] is the sub-list for method output_type
-	21, // [21:33] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 13: rangefeed.v1.ReadIDsRequest.target:type_name -> rangefeed.v1.StreamTarget
+	23, // 14: rangefeed.v1.ReadIDsResponse.ids:type_name -> rangefeed.v1.ArchiveIDs
+	17, // 15: rangefeed.v1.UpdateStandbyResponse.record:type_name -> rangefeed.v1.RestoreRecord
+	24, // 16: rangefeed.v1.DemoteRequest.demotion:type_name -> rangefeed.v1.Demotion
+	25, // 17: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	19, // 18: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
+	17, // 19: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
+	26, // 20: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
+	25, // 21: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
+	27, // 22: rangefeed.v1.RestoreRecord.standby:type_name -> rangefeed.v1.StandbyRecord
+	1,  // 23: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
+	2,  // 24: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
+	5,  // 25: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
+	7,  // 26: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
+	9,  // 27: rangefeed.v1.Bulk.ReadIDs:input_type -> rangefeed.v1.ReadIDsRequest
+	2,  // 28: rangefeed.v1.Bulk.LoadIDs:input_type -> rangefeed.v1.LoadRequest
+	13, // 29: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
+	15, // 30: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
+	17, // 31: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
+	17, // 32: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
+	18, // 33: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
+	17, // 34: rangefeed.v1.Backups.UpdateStandby:input_type -> rangefeed.v1.RestoreRecord
+	12, // 35: rangefeed.v1.Backups.Demote:input_type -> rangefeed.v1.DemoteRequest
+	12, // 36: rangefeed.v1.Backups.UndoDemotion:input_type -> rangefeed.v1.DemoteRequest
+	21, // 37: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 38: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
+	6,  // 39: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
+	8,  // 40: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
+	10, // 41: rangefeed.v1.Bulk.ReadIDs:output_type -> rangefeed.v1.ReadIDsResponse
+	3,  // 42: rangefeed.v1.Bulk.LoadIDs:output_type -> rangefeed.v1.LoadResponse
+	14, // 43: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
+	16, // 44: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
+	17, // 45: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
+	17, // 46: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
+	17, // 47: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
+	11, // 48: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
+	24, // 49: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
+	24, // 50: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
+	37, // [37:51] is the sub-list for method output_type
+	23, // [23:37] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1337,7 +1497,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -26,6 +26,8 @@ const (
 	Bulk_Load_FullMethodName     = "/rangefeed.v1.Bulk/Load"
 	Bulk_LoadRows_FullMethodName = "/rangefeed.v1.Bulk/LoadRows"
 	Bulk_Count_FullMethodName    = "/rangefeed.v1.Bulk/Count"
+	Bulk_ReadIDs_FullMethodName  = "/rangefeed.v1.Bulk/ReadIDs"
+	Bulk_LoadIDs_FullMethodName  = "/rangefeed.v1.Bulk/LoadIDs"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -44,6 +46,10 @@ type BulkClient interface {
 	LoadRows(ctx context.Context, in *LoadRowsRequest, opts ...grpc.CallOption) (*LoadRowsResponse, error)
 	// Count sums one replica's versions of a span. It goes to the leader and its followers in the same way.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// ReadIDs returns commits of keys that were only locked, once the range is resolved to until.
+	ReadIDs(ctx context.Context, in *ReadIDsRequest, opts ...grpc.CallOption) (*ReadIDsResponse, error)
+	// LoadIDs is Load for those commits. It needs cluster version 3.
+	LoadIDs(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 }
 
 type bulkClient struct {
@@ -94,6 +100,26 @@ func (c *bulkClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *bulkClient) ReadIDs(ctx context.Context, in *ReadIDsRequest, opts ...grpc.CallOption) (*ReadIDsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadIDsResponse)
+	err := c.cc.Invoke(ctx, Bulk_ReadIDs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *bulkClient) LoadIDs(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LoadResponse)
+	err := c.cc.Invoke(ctx, Bulk_LoadIDs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -110,6 +136,10 @@ type BulkServer interface {
 	LoadRows(context.Context, *LoadRowsRequest) (*LoadRowsResponse, error)
 	// Count sums one replica's versions of a span. It goes to the leader and its followers in the same way.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// ReadIDs returns commits of keys that were only locked, once the range is resolved to until.
+	ReadIDs(context.Context, *ReadIDsRequest) (*ReadIDsResponse, error)
+	// LoadIDs is Load for those commits. It needs cluster version 3.
+	LoadIDs(context.Context, *LoadRequest) (*LoadResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -131,6 +161,12 @@ func (UnimplementedBulkServer) LoadRows(context.Context, *LoadRowsRequest) (*Loa
 }
 func (UnimplementedBulkServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedBulkServer) ReadIDs(context.Context, *ReadIDsRequest) (*ReadIDsResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ReadIDs not implemented")
+}
+func (UnimplementedBulkServer) LoadIDs(context.Context, *LoadRequest) (*LoadResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method LoadIDs not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -225,6 +261,42 @@ func _Bulk_Count_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_ReadIDs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadIDsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).ReadIDs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_ReadIDs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).ReadIDs(ctx, req.(*ReadIDsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Bulk_LoadIDs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LoadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).LoadIDs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_LoadIDs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).LoadIDs(ctx, req.(*LoadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -247,6 +319,14 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Bulk_Count_Handler,
+		},
+		{
+			MethodName: "ReadIDs",
+			Handler:    _Bulk_ReadIDs_Handler,
+		},
+		{
+			MethodName: "LoadIDs",
+			Handler:    _Bulk_LoadIDs_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -37,9 +37,11 @@ type Lineage struct {
 	// The stores that a recovery has given up, in order. They get no timestamps, and no store listens to them.
 	WrittenOff []uint64 `protobuf:"varint,5,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	// Present while the cluster is demoted.
-	Demotion      *Demotion `protobuf:"bytes,6,opt,name=demotion,proto3" json:"demotion,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Demotion *Demotion `protobuf:"bytes,6,opt,name=demotion,proto3" json:"demotion,omitempty"`
+	// Control may lack what sinks have reported up to this timestamp, to this cluster or to an ancestor.
+	SinksUnknownUntil uint64 `protobuf:"varint,20,opt,name=sinks_unknown_until,json=sinksUnknownUntil,proto3" json:"sinks_unknown_until,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -112,6 +114,13 @@ func (x *Lineage) GetDemotion() *Demotion {
 		return x.Demotion
 	}
 	return nil
+}
+
+func (x *Lineage) GetSinksUnknownUntil() uint64 {
+	if x != nil {
+		return x.SinksUnknownUntil
+	}
+	return 0
 }
 
 // A Demotion ends a cluster's history, so that a standby can continue it.
@@ -333,7 +342,7 @@ var File_lineage_proto protoreflect.FileDescriptor
 
 const file_lineage_proto_rawDesc = "" +
 	"\n" +
-	"\rlineage.proto\x12\frangefeed.v1\"\xf9\x01\n" +
+	"\rlineage.proto\x12\frangefeed.v1\"\xa9\x02\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x124\n" +
@@ -342,7 +351,8 @@ const file_lineage_proto_rawDesc = "" +
 	"\afilling\x18\x04 \x01(\bR\afilling\x12\x1f\n" +
 	"\vwritten_off\x18\x05 \x03(\x04R\n" +
 	"writtenOff\x122\n" +
-	"\bdemotion\x18\x06 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\"i\n" +
+	"\bdemotion\x18\x06 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\x12.\n" +
+	"\x13sinks_unknown_until\x18\x14 \x01(\x04R\x11sinksUnknownUntil\"i\n" +
 	"\bDemotion\x12\x14\n" +
 	"\x05final\x18\x01 \x01(\x04R\x05final\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1f\n" +

@@ -68,6 +68,9 @@ type SinkReport struct {
 	// How long the destination's log of progress is, with the commit that is under way. Control keeps
 	// the last that was reported, and refuses a question that has less with the code "records_lost".
 	Length *uint64 `protobuf:"varint,150,opt,name=length,proto3,oneof" json:"length,omitempty"`
+	// In a question, when the destination's last owner started. If control may lack that one's reports, it
+	// refuses any length, and a discarded from before the time up to which it may lack them.
+	Owned *uint64 `protobuf:"varint,151,opt,name=owned,proto3,oneof" json:"owned,omitempty"`
 	// A hash of where the destination is, which a copy of it does not share, or 0.
 	Place uint32 `protobuf:"fixed32,140,opt,name=place,proto3" json:"place,omitempty"`
 	// Asks only whether a process of the sink is alive. If so, it is refused with the code "sink_alive".
@@ -230,6 +233,13 @@ func (x *SinkReport) GetDiscarded() uint64 {
 func (x *SinkReport) GetLength() uint64 {
 	if x != nil && x.Length != nil {
 		return *x.Length
+	}
+	return 0
+}
+
+func (x *SinkReport) GetOwned() uint64 {
+	if x != nil && x.Owned != nil {
+		return *x.Owned
 	}
 	return 0
 }
@@ -581,7 +591,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xe3\x06\n" +
+	"sink.proto\x12\frangefeed.v1\"\x89\a\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -602,7 +612,8 @@ const file_sink_proto_rawDesc = "" +
 	"\astarted\x18Z \x01(\x04R\astarted\x12\x1a\n" +
 	"\bformerly\x18[ \x01(\tR\bformerly\x12!\n" +
 	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01\x12\x1c\n" +
-	"\x06length\x18\x96\x01 \x01(\x04H\x04R\x06length\x88\x01\x01\x12\x15\n" +
+	"\x06length\x18\x96\x01 \x01(\x04H\x04R\x06length\x88\x01\x01\x12\x1a\n" +
+	"\x05owned\x18\x97\x01 \x01(\x04H\x05R\x05owned\x88\x01\x01\x12\x15\n" +
 	"\x05place\x18\x8c\x01 \x01(\aR\x05place\x12\x1c\n" +
 	"\tstands_by\x18\xc8\x01 \x01(\bR\bstandsBy\x12-\n" +
 	"\x12report_interval_ms\x18\xc9\x01 \x01(\rR\x10reportIntervalMs\x12-\n" +
@@ -615,7 +626,8 @@ const file_sink_proto_rawDesc = "" +
 	"_deletionsB\f\n" +
 	"\n" +
 	"_discardedB\t\n" +
-	"\a_length\"i\n" +
+	"\a_lengthB\b\n" +
+	"\x06_owned\"i\n" +
 	"\bSinkLoad\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12&\n" +
 	"\x0frows_per_second\x18\x02 \x01(\x04R\rrowsPerSecond\x12!\n" +

@@ -25,6 +25,10 @@ type Break struct {
 	LostFrom timestamp.TS
 	// Inherited, if set, are the timelines of a parent whose history up to LostFrom has been loaded into this cluster.
 	Inherited timeline.Chain
+	// Heritage is what that parent passes on of its lineage.
+	Heritage *pb.Lineage
+	// HasSinks says that control has the parent's last record of the sinks. Any other new parent makes that record unknown.
+	HasSinks bool
 	// Fill closes the stores to clients, until a later break gives the cluster a parent.
 	Fill bool
 	// OfRanges says that the loss is of some ranges only, and WriteOff lists the stores that are given up for good.
@@ -91,7 +95,10 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 		if b.Parent != nil {
 			parent := proto.CloneOf(b.Parent)
 			parent.NextTimeline = next
-			lineage = lineage.Descend(parent, id)
+			lineage = lineage.Inherit(b.Heritage).Descend(parent, id)
+			if !b.HasSinks {
+				lineage = lineage.ForgetSinks(end)
+			}
 		}
 		if b.Cause != "" {
 			lineage = lineage.Lose(&pb.Loss{Id: timeline.LossID(next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause, OfRanges: b.OfRanges}, horizon)

@@ -31,6 +31,7 @@ func TestNoFeedOrAuditCrossesTheLossOfARestoreUntilItAcceptsThat(t *testing.T) {
 	lost := s.feed("").position(s.commit("invoice/2", "b"))
 	s.startCopies(putBack, s.Nodes())
 	losses := s.decide("restore", "--copied").Losses
+	s.vouchesForNoDestination(client.Timestamp(kept.TS))
 	fresh, id := s.feed(""), losses[0].ID
 	third := s.commit("invoice/3", "c")
 	s.same(fresh.past(third[0].TS), third)
@@ -82,6 +83,21 @@ func TestAcceptingOldStoresDeclaresALoss(t *testing.T) {
 		s.rangefeed(5, args...)
 		s.rangefeed(0, append(args, "--accept-loss", s.fullStatus().Losses[0].ID)...)
 	}
+	s.vouchesForNoDestination(client.Timestamp(from))
 	feed, changes := s.feed(""), s.commit("invoice/3", "c")
 	s.same(feed.past(changes[0].TS), changes)
+}
+
+// vouchesForNoDestination wants the cluster to know that it may lack the reports of a sink that started at owned.
+func (s *site) vouchesForNoDestination(owned client.Timestamp) {
+	feed, err := client.New(client.Config{Addresses: s.CaptureAddrs()})
+	s.must(err)
+	defer feed.Close()
+	for code, question := range map[string]client.SinkReport{client.SinkDiscardsLost: {Discarded: &owned}, client.SinkRecordsLost: {Length: new(uint64(9))}} {
+		question.Name, question.Destination, question.State, question.Owned = "ledger", "first", client.SinkStarting, &owned
+		err := feed.ReportSink(s.context(), question)
+		if refused, is := errors.AsType[*client.RefusedError](err); !is || refused.Code != code {
+			s.must(errors.Join(fmt.Errorf("a sink's question was not refused with %s", code), err))
+		}
+	}
 }

@@ -88,8 +88,9 @@ func (w *writer) Flush(context.Context) error { return nil }
 
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	next := commit{Number: w.last.Number + 1, Stream: w.last.Stream, Progress: p}
-	if next.Stream == "" {
-		next.Stream = w.session.Slot() + "-" + rand.Text()
+	numbered := w.last.Events
+	if next.Stream == "" || p.Renumbered != w.last.Progress.Renumbered { // That is an instance's first commit, which has no events.
+		next.Stream, numbered = w.session.Slot()+"-"+rand.Text(), 0
 	}
 	sum, was := w.sum.Plus(client.Sum{Count: w.last.Count, Digest: w.last.Digest}), w.last.Progress
 	if !p.Loading && was.Version != 0 && (p.Checkpoint > was.Checkpoint || was.Loading) {
@@ -103,7 +104,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.stage(ctx); err != nil {
 		return err
 	}
-	next.Events, next.Batches, next.Count, next.Digest = w.last.Events+w.events, w.staged, sum.Count, sum.Digest
+	next.Events, next.Batches, next.Count, next.Digest = numbered+w.events, w.staged, sum.Count, sum.Digest
 	if err := w.outbox.decide(ctx, next); err != nil {
 		return fmt.Errorf("commit to the outbox: %w", err)
 	}

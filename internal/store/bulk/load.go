@@ -46,6 +46,13 @@ func (p *permit) check(ctx context.Context, restoring func(context.Context) (boo
 
 // Load implements pb.BulkServer.
 func (s *Server) Load(ctx context.Context, req *pb.LoadRequest) (*pb.LoadResponse, error) {
+	return s.checkAndLoad(ctx, req, txn.LoadChanges)
+}
+
+// A loader makes the command that writes some of a block's records.
+type loader func([]change.Change) txn.Command
+
+func (s *Server) checkAndLoad(ctx context.Context, req *pb.LoadRequest, as loader) (*pb.LoadResponse, error) {
 	if err := s.cfg.Check(req.Target); err != nil {
 		return nil, err
 	}
@@ -55,7 +62,7 @@ func (s *Server) Load(ctx context.Context, req *pb.LoadRequest) (*pb.LoadRespons
 	if err := change.Block(req.Changes).Check(); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return s.load(ctx, span.Span{Start: req.Start, End: req.End}, req.Changes)
+	return s.load(ctx, span.Span{Start: req.Start, End: req.End}, req.Changes, as)
 }
 
 // An entry is some changes that have been submitted.
@@ -65,14 +72,14 @@ type entry struct {
 }
 
 // load stops at the first entry that fails. Later ones may have taken effect, and are harmless to repeat.
-func (s *Server) load(ctx context.Context, sp span.Span, rest change.Block) (*pb.LoadResponse, error) {
+func (s *Server) load(ctx context.Context, sp span.Span, rest change.Block, as loader) (*pb.LoadResponse, error) {
 	var inFlight []entry
 	var firstKey []byte
 	for len(rest) > 0 || len(inFlight) > 0 {
 		if len(rest) > 0 && len(inFlight) < entriesInFlight {
 			var changes []change.Change
 			if changes, rest = cutEntry(sp, rest); len(changes) > 0 {
-				inFlight = append(inFlight, s.submit(changes))
+				inFlight = append(inFlight, s.submit(changes, as))
 			}
 			continue
 		}
@@ -105,9 +112,9 @@ func cutEntry(sp span.Span, block change.Block) (changes []change.Change, rest c
 	return changes, block
 }
 
-func (s *Server) submit(changes []change.Change) entry {
+func (s *Server) submit(changes []change.Change, as loader) entry {
 	e := entry{changes[0].Key, make(chan error, 1)}
-	s.cfg.Submit([]*replica.Request{{Command: txn.LoadChanges(changes), Done: func(refusal any, err error) {
+	s.cfg.Submit([]*replica.Request{{Command: as(changes), Done: func(refusal any, err error) {
 		switch tooOld, _ := refusal.(*timestamp.TooOldError); {
 		case tooOld != nil:
 			err = tooOldError(tooOld)

@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -48,7 +49,7 @@ func (s *Server) LoadRows(ctx context.Context, req *pb.LoadRowsRequest) (*pb.Loa
 	if err != nil {
 		return nil, err
 	}
-	loaded, err := s.load(ctx, sp, rows)
+	loaded, err := s.load(ctx, sp, rows, txn.LoadChanges)
 	return &pb.LoadRowsResponse{End: loaded.GetEnd(), FirstRow: first}, err
 }
 

@@ -12,18 +12,25 @@ import (
 // the feed is not told, so it is only for a cluster that serves nobody. Loads may be repeated, and applied in any order,
 // while nothing is collected. One below the horizon could revive a deleted key, so its reply is a *timestamp.TooOldError.
 // Otherwise the reply is nil.
-func LoadChanges(changes []change.Change) Command {
+func LoadChanges(changes []change.Change) Command { return loadAs(mvcc.Put, changes) }
+
+// LoadTouches is LoadChanges for the commits of keys that were only locked. Those do no harm below the horizon.
+func LoadTouches(commits []change.Change) Command { return loadAs(mvcc.Touch, commits) }
+
+func loadAs(kind mvcc.Kind, changes []change.Change) Command {
 	e := &Effects{op: opLoad, Writes: make([]Write, 0, len(changes))}
 	lowest, highest := changes[0].Key, changes[0].Key
 	oldest, latest := timestamp.Max, timestamp.TS(0)
 	for _, c := range changes {
-		w := Write{Key: c.Key, kind: mvcc.Put, value: c.Value}
+		w := Write{Key: c.Key, kind: kind, value: c.Value}
 		if c.Delete {
 			w.kind = mvcc.Delete
 		}
 		e.add(w, len(c.Value))
 		e.loadedAt = append(e.loadedAt, c.TS)
-		oldest, latest = min(oldest, c.TS), max(latest, c.TS)
+		if latest = max(latest, c.TS); w.kind.IsChange() {
+			oldest = min(oldest, c.TS)
+		}
 		if bytes.Compare(c.Key, highest) > 0 {
 			highest = c.Key
 		} else if bytes.Compare(c.Key, lowest) < 0 {

@@ -1,0 +1,161 @@
+package backup
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+// lastDiscard finds what a refusal asks for as --discards-repeated.
+var lastDiscard = regexp.MustCompile(`had stored by (\d+)`)
+
+// A fact is made in a cluster. The function that it returns checks it in that cluster's successor.
+type fact func(s *site) (check func(next *site, lossless bool))
+
+// factsByRecord has a row for each of control's records. Those without a fact describe only the cluster's own nodes.
+var factsByRecord = map[string][]fact{
+	"sinks": {aDiscard, aLogsLength}, "horizon": {anAcknowledgement}, "the stores' markers": {anID},
+	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil,
+}
+
+func TestEachRecordOfControlHasItsFacts(t *testing.T) {
+	source, err := os.ReadFile("../../internal/control/control.go")
+	must(t, err)
+	records := regexp.MustCompile(`NewRecord\[.*\]\(q, "(.*)"\)`).FindAllSubmatch(source, -1)
+	if len(records) == 0 {
+		t.Fatal("found none of control's records")
+	}
+	for _, record := range records {
+		if _, listed := factsByRecord[string(record[1])]; !listed {
+			t.Errorf("factsByRecord does not say what a new cluster must know of the record %q", record[1])
+		}
+	}
+}
+
+// ask puts a sink's question, and wants a refusal with that code or, if it is empty, none.
+func (s *site) ask(question client.SinkReport, code string) {
+	s.t.Helper()
+	question.State, question.Destination = client.SinkStarting, question.Name
+	err := s.feed.ReportSink(s.t.Context(), question)
+	if refused, is := errors.AsType[*client.RefusedError](err); is && refused.Code != code || !is && (err != nil || code != "") {
+		s.t.Errorf("the question of sink %q got %v, want the code %q", question.Name, err, code)
+	}
+}
+
+func (s *site) report(r client.SinkReport) {
+	r.State, r.Destination, r.Process = client.SinkFinished, r.Name, "first"
+	must(s.t, s.feed.ReportSink(s.t.Context(), r))
+}
+
+func aDiscard(s *site) func(*site, bool) {
+	owned, discarded := s.now(), s.now()
+	s.report(client.SinkReport{Name: "billing", Discarded: &discarded})
+	return func(next *site, lossless bool) {
+		next.ask(client.SinkReport{Name: "billing", Owned: &owned, Discarded: new(client.Timestamp)}, client.SinkDiscardsLost)
+		if !lossless {
+			next.ask(client.SinkReport{Name: "billing", Owned: &owned, Discarded: &discarded}, client.SinkDiscardsLost)
+			discarded = next.now()
+		}
+		next.ask(client.SinkReport{Name: "billing", Owned: &owned, Discarded: &discarded}, "")
+	}
+}
+
+func aLogsLength(s *site) func(*site, bool) {
+	owned := s.now()
+	s.report(client.SinkReport{Name: "hook", Length: new(uint64(9))})
+	return func(next *site, lossless bool) {
+		next.ask(client.SinkReport{Name: "hook", Owned: &owned, Length: new(uint64(8))}, client.SinkRecordsLost)
+		if !lossless {
+			owned = next.now()
+		}
+		next.ask(client.SinkReport{Name: "hook", Owned: &owned, Length: new(uint64(9))}, "")
+	}
+}
+
+func anAcknowledgement(s *site) func(*site, bool) {
+	acknowledged := s.now()
+	must(s.t, s.feed.Ack(s.t.Context(), "reader", acknowledged))
+	return func(next *site, lossless bool) {
+		if c, err := next.feed.Consumer(s.t.Context(), "reader"); err != nil || c.TS > acknowledged || lossless && c.TS != acknowledged {
+			s.t.Errorf("the reader had acknowledged %s, and is at %s (%v)", acknowledged, c.TS, err)
+		}
+	}
+}
+
+// payOnce returns the timestamp of the request's earlier commit, or commits it and returns zero.
+func (s *site) payOnce(id string) (earlier kv.Timestamp) {
+	ctx := s.t.Context()
+	db, err := kv.Connect(ctx, kv.Config{Control: s.ControlAddrs()})
+	must(s.t, err)
+	defer db.Close()
+	await(s.t, "the payment", func() bool {
+		txn, err := db.Begin(ctx)
+		if err == nil {
+			earlier, err = txn.Once(ctx, []byte(id))
+		}
+		if err != nil || earlier != 0 {
+			return err == nil
+		}
+		must(s.t, txn.Set([]byte("paid/"+id), []byte("100")))
+		_, err = txn.Commit(ctx)
+		return err == nil
+	})
+	return earlier
+}
+
+func anID(s *site) func(*site, bool) {
+	s.payOnce("request")
+	committed := s.payOnce("request")
+	return func(next *site, lossless bool) {
+		if !lossless { // The ids are part of the declared loss.
+			next.awaitStatus("a declared loss", func(status *client.ClusterStatus) bool { return len(status.Losses) > 0 })
+		} else if got := next.payOnce("request"); got != committed || got == 0 {
+			s.t.Errorf("the request had committed at %d, and its repeat is told %d", committed, got)
+		} else if next.payOnce("before the backup") == 0 || next.payOnce("another") != 0 {
+			s.t.Error("an id from before the backup is forgotten, or a new one is taken for a repeat")
+		}
+	}
+}
+
+func TestANewClusterHasEachFactOrKnowsThatItIsMissing(t *testing.T) {
+	t.Parallel()
+	for _, procedure := range []string{"switchover", "forced promotion", "restore"} {
+		t.Run(procedure, func(t *testing.T) {
+			t.Parallel()
+			p := startPair(t, cluster.Config{}, t.TempDir())
+			p.primary.payOnce("before the backup")
+			must(t, p.primary.feed.Ack(t.Context(), "reader", p.primary.now()))
+			p.documented("backup").succeeds()
+			log := p.documented("sink backup")
+			var checks []func(*site, bool)
+			for _, facts := range factsByRecord {
+				for _, f := range facts {
+					checks = append(checks, f(p.primary))
+				}
+			}
+			if procedure != "restore" {
+				p.documented("standby")
+				p.standby.awaitReached(p.primary.now())
+			}
+			switch procedure {
+			case "switchover":
+				p.documented("demote --to").succeeds()
+				p.standby.begin("promote").succeeds()
+			case "forced promotion":
+				log.kill()
+				p.standby.begin("promote", "--force").succeeds()
+			default:
+				log.kill()
+				p.standby.begin("restore", "--from", p.dir).succeeds()
+			}
+			for _, check := range checks {
+				check(p.standby, procedure == "switchover")
+			}
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# What a new cluster knows
+
+A new cluster took an empty record for proof that nothing had happened. Now a fact is carried, or is marked as unknown.
+
+- **A switchover carries** the stores' ids, the sinks' record, the holds' places and the lineage. `promote` refuses a demotion that lacks them, and with `--force` declares a loss.
+- **Every other new parent** sets `sinks_unknown_until` in the lineage. `Oracle.Declare` does that in the write that records the parent, so no procedure can leave it out.
+- **A sink says when its destination's last owner started.** An owner from after that time has passed the guards of this cluster, so control needs no mark for each sink.
+
+## Options that were weighed, and not built
+
+| Option | Why not |
+|---|---|
+| The sinks' record in each backup | It is stale by the time of a restore, so it could only refuse more, and vouch for nothing |
+| Refusing a webhook after a restore | The only way forward is a new name and a whole snapshot. A new stream loses nothing, and repeats changes only if the outbox was set back too |
+| Ids in the log | They are in no feed. It would be the way to keep them through a restore or a forced promotion, which is still open |
+| Each id at its own timestamp | A promoted cluster's horizon is at its backup, and hides earlier commits. Those ids are put just above it, so a repeat is told a later timestamp than the true one |
