@@ -91,7 +91,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sink-limits](sink-limits.md): one rule for a destination's limits of size, time and rate.
 - [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, and what becomes of older indexes.
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
-- [closing-a-period](closing-a-period.md): how a close avoids reading the whole table.
+- [closing-a-period](closing-a-period.md): how a close avoided reading the whole table, and why it reads it again.
 - [withholding](withholding.md): where fields are omitted or masked and rows filtered, and how billing is still audited.
 - [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
 - [standby-sinks](standby-sinks.md): how a second copy of a sink knows when to take over.

@@ -46,3 +46,17 @@ The stores used to audit an hour at its end. They now audit each minute, and as 
 what came before its backup, so a period that the backup cut in two never closed. That can now happen only if the sink had not audited past the backup, and an older `--backup` then helps.
 
 **Test.** `TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite`.
+
+## Why it was taken out
+
+The close took each changed key's opening version from the history's previous values, which the other side of the balance subtracts too. So they cancelled, and [wrong bills closed](bugs/a-close-did-not-check-previous-values.md).
+The wrong guess was that a row which nobody has written is still what the last close summed. The test damaged rows only after their change, and never before it.
+
+| Option | Result |
+|---|---|
+| Scan only tables that have a trigger of the user's | Rejected. It misses a row that the disk has damaged |
+| Store a hash with each row, and copy it with the previous value | Rejected. A row that is lost takes its hash with it, and an old page has a valid one. It also adds a column to users' tables |
+| Keep a sum for each interval of keys, and read the intervals that changed | Not built. It would be sound for bills, but not for closed states, which rest on every row |
+| **Scan at every close** | Chosen. The cost is the column "With a scan" above. The second trigger, the seal and the daily pass are gone |
+
+None of the first three was measured. The test is now `TestACloseNoticesEveryOtherWrite`.

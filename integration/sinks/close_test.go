@@ -7,6 +7,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ type ledger struct {
 	w        sink.Writer
 	progress sink.Progress
 	sent     client.Sum
+	losses   []client.Loss
 }
 
 func (*ledger) Ack(context.Context, string, client.Timestamp) error { return nil }
@@ -38,8 +40,8 @@ func (*ledger) Consumer(context.Context, string) (client.Consumer, error) {
 	return client.Consumer{HoldLeft: time.Hour}, nil
 }
 
-func (*ledger) AcceptedLosses(context.Context, client.Timestamp, client.Timestamp, client.Keys) ([]client.Loss, error) {
-	return nil, nil
+func (l *ledger) AcceptedLosses(context.Context, client.Timestamp, client.Timestamp, client.Keys) ([]client.Loss, error) {
+	return l.losses, nil
 }
 
 func (l *ledger) Audit(context.Context, client.Timestamp, client.Timestamp, client.Keys) (client.Sum, error) {
@@ -107,7 +109,7 @@ func connect(t testing.TB, url string) *pgx.Conn {
 	return conn
 }
 
-func TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite(t *testing.T) {
+func TestACloseNoticesEveryOtherWrite(t *testing.T) {
 	t.Parallel()
 	url := outside.StartPostgres(t).URL
 	const alter, unbalanced = `UPDATE @ SET amount = amount + 1 WHERE id = 100000500;`, "do not add up"
@@ -115,15 +117,17 @@ func TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite(t *testing.T) {
 	for name, c := range map[string]struct{ statements, want string }{
 		"restorer": {`SET rangefeed.writing = on;` + alter, unbalanced},
 		"replica":  {`SET session_replication_role = replica;` + alter, unbalanced},
-		"disabled": {`ALTER TABLE @ DISABLE TRIGGER ALL;` + alter + `ALTER TABLE @ ENABLE TRIGGER rangefeed, ENABLE ALWAYS TRIGGER rangefeed_witness`, unbalanced},
-		"impostor": {`CREATE ROLE @; GRANT SELECT, UPDATE ON @ TO @; SET ROLE @; SET rangefeed.writing = on; SET rangefeed.sink = on;` + alter, unbalanced},
+		"disabled": {`ALTER TABLE @ DISABLE TRIGGER ALL;` + alter + `ALTER TABLE @ ENABLE TRIGGER rangefeed`, unbalanced},
+		"impostor": {`CREATE ROLE @; GRANT SELECT, UPDATE ON @ TO @; SET ROLE @; SET rangefeed.writing = on;` + alter, unbalanced},
 		"rewrite":  {`ALTER TABLE @ ALTER amount TYPE numeric(12,2) USING amount + (id = 100000500)::int`, unbalanced},
-		"asked":    {`SET rangefeed.writing = on;` + alter + forget + `DELETE FROM @_state_sums WHERE name = '@.seal'`, unbalanced},
 		"rounded":  {`SET extra_float_digits = -10; UPDATE @ SET rate = rate * 1.000001 WHERE id = 100000500`, "only its Rangefeed sink may change"},
-		"refilled": {`CREATE TABLE @_copy AS TABLE @; TRUNCATE @; SET session_replication_role = replica; INSERT INTO @ SELECT * FROM @_copy WHERE id <> 100000500;` + forget, unbalanced},
-		// With the witness's note gone, only a close that reads the row can notice.
-		"changed": {`SET rangefeed.writing = on; UPDATE @ SET amount = amount + 1 WHERE id = 100000007;` + forget, unbalanced},
-		"unread":  {`SET rangefeed.writing = on;` + alter + forget, ""},
+		"refilled": {`CREATE TABLE @_copy AS TABLE @; TRUNCATE @; SET session_replication_role = replica; INSERT INTO @ SELECT * FROM @_copy WHERE id <> 100000500;`, unbalanced},
+		// These leave no more trace than damage on the disk does.
+		"changed":   {`SET rangefeed.writing = on; UPDATE @ SET amount = amount + 1 WHERE id = 100000007;` + forget, unbalanced},
+		"unchanged": {`SET rangefeed.writing = on;` + alter + forget, unbalanced},
+		"credit":    {`SET rangefeed.writing = on; UPDATE @_changes SET before_amount = before_amount + 1 WHERE id = 100000007;` + forget, unbalanced},
+		"previous":  {`SET rangefeed.writing = on; UPDATE @_changes SET before = '{}' WHERE id = 100000007;` + forget, unbalanced},
+		"fresh":     {`SET rangefeed.writing = on; UPDATE @_changes SET before_ts = NULL, before = NULL, before_amount = NULL WHERE id = 100000007;` + forget, unbalanced},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := loadLedger(t, url, name, 1000)
@@ -137,7 +141,7 @@ func TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite(t *testing.T) {
 		})
 	}
 
-	// In these, the close that sees the trace finds nothing wrong yet.
+	// In these, the first close finds nothing wrong yet.
 	const phantom = `(key, value, ts, committed_at) VALUES ('invoice/9', '{}', NEXT, now())`
 	for name, c := range map[string]struct{ first, then string }{
 		"future": {`SET rangefeed.writing = on; INSERT INTO @ ` + phantom, ""},
@@ -158,24 +162,14 @@ func TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite(t *testing.T) {
 		})
 	}
 
-	// A write whose note is gone stands for damage on the disk. Periods are hours, and the first close has scanned.
-	for name, c := range map[string]struct {
-		scrubs             bool
-		damagedAt, foundAt int
-	}{"unscrubbed": {false, 2, 49}, "scrubbed": {true, 49, 73}} {
-		t.Run(name, func(t *testing.T) {
+	for name, damage := range map[string]string{"flipped": alter, "lost": `DELETE FROM @ WHERE id = 100000500;`} {
+		t.Run(name+" and then amended", func(t *testing.T) {
 			l := loadLedger(t, url, name, 1000)
-			for hour := 1; hour <= c.foundAt; hour++ {
-				if l.amend(1); hour == c.damagedAt {
-					_, err := connect(t, url).Exec(t.Context(), strings.ReplaceAll(`SET rangefeed.writing = on;`+alter+forget, "@", name))
-					must(t, err)
-				}
-				if err := l.close(); hour < c.foundAt && err != nil || hour == c.foundAt && !strings.Contains(fmt.Sprint(err), unbalanced) {
-					t.Fatalf("the close of hour %d gave %v", hour, err)
-				}
-				if c.scrubs {
-					must(t, l.d.Scrub(t.Context()))
-				}
+			_, err := connect(t, url).Exec(t.Context(), strings.ReplaceAll(`SET rangefeed.writing = on;`+damage+forget, "@", name))
+			must(t, err)
+			l.amend(500)
+			if err := l.close(); !strings.Contains(fmt.Sprint(err), unbalanced) {
+				t.Errorf("the close gave %v", err)
 			}
 		})
 	}
@@ -191,16 +185,44 @@ func TestACloseReadsOnlyWhatChangedAndNoticesEveryOtherWrite(t *testing.T) {
 		}
 	})
 
-	t.Run("AScanAgreesWithTheClosesBeforeIt", func(t *testing.T) {
+	t.Run("SoundPeriodsClose", func(t *testing.T) {
 		l := loadLedger(t, url, "agrees", 1000)
 		for i := range 5 {
 			l.amend(i, i+1, -(i + 2), 1000+i, i)
 			must(t, l.close())
 		}
-		_, err := connect(t, url).Exec(t.Context(), `DELETE FROM agrees_state_sums WHERE name = 'agrees.seal'`)
 		l.amend()
-		must(t, err, l.close())
+		must(t, l.close())
 	})
+}
+
+func TestTheDocumentedBillFailsForAPeriodWithAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	url := outside.StartPostgres(t).URL
+	page, err := os.ReadFile("../../docs/sinks/postgres.md")
+	must(t, err)
+	_, query, _ := strings.Cut(string(page), "```sql")
+	query, _, _ = strings.Cut(query, "```")
+	l, conn := loadLedger(t, url, "billing", 10), connect(t, url)
+	_, err = conn.Exec(t.Context(), `CREATE ROLE clerk; GRANT SELECT ON billing, billing_changes TO clerk; SET ROLE clerk`)
+	must(t, err)
+	bill := func(query string) error {
+		end := l.progress.Checkpoint.Time().Round(time.Hour).Format("'" + time.RFC3339 + "'")
+		_, err := conn.Exec(t.Context(), strings.NewReplacer("invoices", "billing", "c.carrier", "c.key", "c.before_carrier", "c.key", ":'end'", end).Replace(query))
+		return err
+	}
+	l.losses = []client.Loss{{ID: "flood", From: 1, Until: 2, Cause: "a restore"}}
+	for _, ids := range [][]int{{1, 2}, nil} {
+		l.amend(ids...)
+		must(t, l.close())
+		if err := bill(query); !strings.Contains(fmt.Sprint(err), "accepted loss flood") {
+			t.Errorf("the bill of %d changes gave %v", len(ids), err)
+		}
+		must(t, bill(strings.Replace(query, "AND billing_lost_nothing(:'end')", "", 1)))
+	}
+	l.losses = nil
+	l.amend(3)
+	must(t, l.close(), bill(query))
 }
 
 var ledgerRows = flag.Int("rows", 3_000_000, "the size of BenchmarkClose's table")
@@ -215,14 +237,8 @@ func BenchmarkClose(b *testing.B) {
 			ids = append(ids, (round*1000+i)*(i+7919)%*ledgerRows)
 		}
 		l.amend(ids...)
-		kind := "changes"
-		if round == 3 {
-			_, err := connect(b, url).Exec(b.Context(), `DELETE FROM invoices_state_sums WHERE name = 'invoices.seal'`)
-			must(b, err)
-			kind = "scan"
-		}
 		began := time.Now()
 		must(b, l.close())
-		b.ReportMetric(time.Since(began).Seconds(), fmt.Sprint("s/", round, "-", kind))
+		b.ReportMetric(time.Since(began).Seconds(), fmt.Sprint("s/", round))
 	}
 }

@@ -62,22 +62,6 @@ func (b *background) follow(ctx context.Context, finished <-chan struct{}, task 
 	}
 }
 
-// scrub runs a Scrubber until the sink ends.
-func (b *background) scrub(ctx context.Context, finished <-chan struct{}, s Scrubber) {
-	for {
-		select {
-		case <-time.After(followInterval):
-		case <-finished:
-			return
-		case <-ctx.Done():
-			return
-		}
-		if err := s.Scrub(ctx); err != nil && ctx.Err() == nil {
-			b.log.Warn("a check of all rows has been interrupted, and will be made again", "error", err)
-		}
-	}
-}
-
 // An auditor is a Follower's Feed. A Follower may store an audit for good, so it must get none from a cluster that was
 // restored to an earlier state, even before the feed has been refused.
 type auditor struct {

@@ -111,8 +111,7 @@ func (w *writer) planGuards(ctx context.Context, shown []*table) ([]string, erro
 		}
 		statements = append(append(statements, trigger...), statistics...)
 	}
-	more, err = w.planWitnesses(ctx, closed, shown)
-	return append(statements, more...), err
+	return statements, nil
 }
 
 // beside returns the name of one of the sink's own functions, in the schema of one of its own tables.

@@ -21,6 +21,20 @@ const lossesTable = `
 		PRIMARY KEY (period_end, loss)
 	);`
 
+// checkLostNothing is the body of a function for a bill's query. It takes a period's end, and fails if that period may lack commits.
+const checkLostNothing = `DECLARE
+	causes text;
+BEGIN
+	IF to_regclass({losses name}) IS NOT NULL THEN
+		SELECT string_agg(loss || ' (' || cause || ')', ', ' ORDER BY loss) INTO causes FROM {losses} WHERE period_end = $1;
+	END IF;
+	IF causes IS NOT NULL THEN
+		RAISE EXCEPTION 'the period that ends at % may lack commits, because of the accepted loss %', $1, causes
+			USING HINT = 'To bill what it has all the same, leave this check out of the query.';
+	END IF;
+	RETURN true;
+END`
+
 // recordLosses marks the period that begins at d.open with the accepted losses that a part of it overlaps.
 // It comes before that part's audit is stored, so the marks are there by the time that the period closes.
 func (d *Destination) recordLosses(ctx context.Context, conn *pgx.Conn, feed sink.Feed, cfg sink.Config, from, until client.Timestamp) error {

@@ -25,6 +25,9 @@ type scrutiny struct {
 // alwaysIndexedBytes is the length up to which every key fits the primary key's index.
 const alwaysIndexedBytes = 1300
 
+// witnessTrigger is on the tables of ledgers that d2c6d7c4 has written. It alters no row, and is not the user's.
+const witnessTrigger = "rangefeed_witness"
+
 // findScrutiny is for a transaction that has locked the tables.
 func (w *writer) findScrutiny(ctx context.Context) error {
 	var names []string
