@@ -54,8 +54,8 @@ func Load(path string) (*Set, error) {
 
 // Parse reads the YAML of a tables file. It refuses whatever it does not know.
 func Parse(text []byte) (*Set, error) {
-	if at := whereWithTag.FindIndex(text); at != nil {
-		return nil, fmt.Errorf(`line %d: YAML would drop the "!" that begins this where, so put it in single quotes`, 1+bytes.Count(text[:at[1]], []byte("\n")))
+	if err := refuseTags(text); err != nil {
+		return nil, err
 	}
 	var document yaml.Node
 	documents := yaml.NewDecoder(bytes.NewReader(text))

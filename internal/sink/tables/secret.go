@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -41,4 +43,13 @@ func (s Secret) Open(sealed, tag uint64) (uint64, error) {
 		return 0, ErrOtherSecret
 	}
 	return digest, nil
+}
+
+// KeyCipher encrypts keys that may be those of withheld rows. It chooses its own nonces.
+func (s Secret) KeyCipher() (cipher.AEAD, error) {
+	block, err := aes.NewCipher(("keys:" + s).sign(nil))
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
 }

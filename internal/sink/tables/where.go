@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,9 +18,6 @@ type condition struct {
 	text    string
 	program *vm.Program
 }
-
-// whereWithTag finds a condition whose "!" YAML would take for a tag. The parser keeps no sign of that, and the filter would be reversed.
-var whereWithTag = regexp.MustCompile(`(?m)^[^#\n]*\bwhere["']?\s*:\s+!`)
 
 // variables are what a condition can read.
 type variables struct {
@@ -54,7 +50,7 @@ var errUndecided = errors.New("its table's where is neither true nor false for i
 func (c *condition) matches(key, value []byte) (bool, error) {
 	result, err := expr.Run(c.program, variables{string(key), decode(bytes.TrimSpace(value))})
 	matches, decided := result.(bool)
-	for _, cause := range []error{errQuotedNumber, errHugeNumber} {
+	for _, cause := range []error{errQuotedNumber, errQuotedAmounts, errHugeNumber} {
 		if errors.Is(err, cause) {
 			return false, cause
 		}

@@ -26,8 +26,9 @@ type exactNumber struct{ text string }
 
 // These errors quote no field, since it may be withheld.
 var (
-	errQuotedNumber = errors.New("its table's where compares a number with a number in quotes: put the field in float() or string()")
-	errHugeNumber   = errors.New("its table's where reads a number with over 1,000 characters, or an exponent beyond 999")
+	errQuotedNumber  = errors.New("its table's where compares a number with a number in quotes: put the field in float() or string()")
+	errQuotedAmounts = errors.New("its table's where adds or equates two numbers in quotes, which would give another answer as text: put each in float()")
+	errHugeNumber    = errors.New("its table's where reads a number with over 1,000 characters, or an exponent beyond 999")
 )
 
 var (
@@ -89,6 +90,9 @@ func computeExactly(arguments ...any) (any, error) {
 		return convertOperand(operation, a)
 	}
 	if x, y, ok := both[string](a, b); ok && operation == "+" {
+		if isQuotedAmount(x) && isQuotedAmount(y) {
+			return nil, errQuotedAmounts
+		}
 		return x + y, nil
 	}
 	x, y, err := toRatios(a, b)
@@ -113,6 +117,30 @@ func isNumeric(v any) bool {
 func isQuotedNumber(v any) bool {
 	text, ok := v.(string)
 	return ok && decimalSpelling.MatchString(text)
+}
+
+// isQuotedAmount leaves out exponents, which a hexadecimal id such as "12e4" would seem to have.
+func isQuotedAmount(text string) bool {
+	return isQuotedNumber(text) && !strings.ContainsAny(text, "eE")
+}
+
+// equalTexts fails for amounts that differ only in their decimals' spelling. "1.10" is "1.1" as money, and is not as a version.
+func equalTexts(x, y string) (bool, error) {
+	if x != y && (strings.Contains(x, ".") || strings.Contains(y, ".")) {
+		if order, err := orderOperands(x, y); err == nil && order == 0 {
+			return false, errQuotedAmounts
+		}
+	}
+	return x == y, nil
+}
+
+// besideBoolean returns the boolean that v has in quotes if other is a boolean, and otherwise v.
+func besideBoolean(v, other any) any {
+	text, _ := v.(string)
+	if _, ok := other.(bool); ok && (strings.EqualFold(text, "true") || strings.EqualFold(text, "false")) {
+		return strings.EqualFold(text, "true")
+	}
+	return v
 }
 
 func toRatio(v any) (*big.Rat, error) {
@@ -149,7 +177,10 @@ func orderOperands(a, b any) (int, error) {
 	if x, y, ok := both[int](a, b); ok {
 		return cmp.Compare(x, y), nil
 	} else if x, y, ok := both[string](a, b); ok {
-		return cmp.Compare(x, y), nil
+		if !isQuotedAmount(x) || !isQuotedAmount(y) {
+			return cmp.Compare(x, y), nil
+		}
+		a, b = exactNumber{x}, exactNumber{y}
 	}
 	x, y, err := toRatios(a, b)
 	if err != nil {
@@ -169,13 +200,16 @@ func equalOperands(a, b any) (same bool, err error) {
 	} else if isNumeric(a) && isQuotedNumber(b) || isNumeric(b) && isQuotedNumber(a) {
 		return false, errQuotedNumber
 	}
+	if x, y, ok := both[string](a, b); ok {
+		return equalTexts(x, y)
+	}
 	if x, y, ok := both[[]any](a, b); ok {
 		same = slices.EqualFunc(x, y, equalParts)
 	} else if x, y, ok := both[map[string]any](a, b); ok {
 		names := slices.Sorted(maps.Keys(x)) // In any other order, a row might be a misfit only at times.
 		same = slices.Equal(names, slices.Sorted(maps.Keys(y))) && !slices.ContainsFunc(names, func(name string) bool { return !equalParts(x[name], y[name]) })
 	} else {
-		same = runtime.Equal(a, b)
+		same = runtime.Equal(besideBoolean(a, b), besideBoolean(b, a))
 	}
 	return same, err
 }

@@ -132,3 +132,37 @@ func TestAKeyOfNoTableHasNoValueBesideATableThatWithholds(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTagReversesAFilter(t *testing.T) {
+	const file = "tables:\n  loads:\n    prefix: load/ # Mind! \n    where: "
+	for _, before := range []string{"", "# public\n      ", "&public ", "&public # only\r\n      "} {
+		plain, wide := file+before+"! value.private\n", []byte{0xff, 0xfe}
+		for _, b := range []byte(plain) {
+			wide = append(wide, b, 0)
+		}
+		for _, text := range []string{plain, "\ufeff" + plain, string(wide)} {
+			if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), "single quotes") {
+				t.Errorf("%q gives %v", text, err)
+			}
+		}
+		set, err := Parse([]byte(file + before + "'! value.private'\n"))
+		if err != nil || set.Tables[0].View([]byte("load/1"), []byte(`{"private":true}`)) != nil {
+			t.Errorf("after %q, the condition in quotes does not withhold: %v", before, err)
+		}
+	}
+}
+
+func TestWhereReadsAmountsAndBooleansInQuotes(t *testing.T) {
+	const value = `{"paid":"900.00","amount":"1000.00","test":"true"}`
+	yes, no, refused := value, "", withheldPrefix+errQuotedAmounts.Error()
+	for condition, want := range map[string]string{
+		`value.paid < value.amount`: yes, `value.paid >= value.amount`: no, `"12.5" < "12.50"`: no, `"-1" > "-2"`: yes, `"2027-01-09" > "2027"`: yes,
+		`value.paid != "900"`: refused, `value.paid in ["900.0"]`: refused, `value.paid + value.paid > value.amount`: refused,
+		`float(value.paid) + float(value.paid) > float(value.amount)`: yes, `value.paid == "900.00"`: yes, `value.paid == value.amount`: no, `"007" == "7"`: no,
+		`value.test != true`: no, `false == value.test`: no, `value.test in [true]`: yes, `value.test == "true"`: yes,
+	} {
+		if got := withRules(t, "where: '"+condition+"'").Tables[0].View([]byte("load/1"), []byte(value)); string(got) != want {
+			t.Errorf("%s gives %.70q, want %.70q", condition, got, want)
+		}
+	}
+}
