@@ -230,3 +230,19 @@ func TestNoDigestConfirmsAGuessAtAWithheldField(t *testing.T) {
 	run(maskKey+"0").exits(1, "another RANGEFEED_MASK_KEY")
 	run(maskKey).exits(0, "")
 }
+
+func TestLettersOfALoadPassTheRulesOfTheirNewTable(t *testing.T) {
+	t.Parallel()
+	l, url := startLab(t), outside.StartPostgres(t).URL
+	l.commit(t, "load/1/fee", `{"card":"SECRET-4242","phone":"SECRET"}`, "load/2/fee", `{"test":true,"note":"SECRET"}`)
+	until := l.now(t).String()
+	for _, more := range []string{"", `, fees: {pattern: "load/{id}/fee", omit: [value.phone], mask: {value.card: last4}, where: not value.test}`} {
+		l.start(t, "postgres", "--name=books", maskKey, "--url", url, "--history", "--dead-letter", "--until", until,
+			"--tables", tablesFile(t, `tables: {loads: {pattern: "load/{id}"}`+more+`}`)).exits(0, "")
+	}
+	var all, fees string
+	must(t, connect(t, url).QueryRow(t.Context(), `SELECT schema_to_xml('public', true, true, '')::text, (SELECT string_agg(value::text, '') FROM fees)`).Scan(&all, &fees))
+	if strings.Contains(all, "SECRET") || fees != `{"card": "****4242"}` {
+		t.Errorf("the fees are %s, in a database that has %s", fees, all)
+	}
+}

@@ -30,6 +30,9 @@ func (r *runner) copy(ctx context.Context) error {
 	}
 	defer w.Close()
 	r.reporter.notePlace(w.Place())
+	if p, err = p.WithLoadOpened(r.needs.Tables); err != nil {
+		return err
+	}
 	if p, err = r.claim(ctx, w, p, acknowledged); err != nil {
 		return err
 	}
@@ -268,7 +271,11 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 		return p, err
 	}
 	p = p.withRequirements()
-	if err := w.Commit(ctx, p); err != nil {
+	sealed, err := p.withLoadSealed(r.needs.Tables)
+	if err != nil {
+		return p, err
+	}
+	if err := w.Commit(ctx, sealed); err != nil {
 		return p, err
 	}
 	for _, l := range givenUp {

@@ -66,7 +66,7 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 		// Enough is asked only at a progress, since that follows the last of a run of checkpoints.
 		ended = ended || endsLoad || s.enough != nil && b.Progress != nil && s.enough(cut.next)
 		early.brought(changes)
-		changes = r.withhold(changes, w)
+		changes = r.withhold(changes, w, r.deadLetters.letters)
 		if s.Snapshot && p.loadsOnlySome() { // Tables may share a prefix.
 			changes = slices.DeleteFunc(changes, func(c client.Change) bool {
 				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)

@@ -27,6 +27,9 @@ func (d *deadLetters) replay(ctx context.Context, w Writer, p Progress, commit c
 		if err != nil {
 			return p, Fatal(fmt.Errorf("look up the dead letter for key %q: %w", l.Key, err))
 		}
+		if !wanted && c.Row && d.needs.EveryVersion {
+			leaveOut(c, w, d.letters)
+		}
 		if wanted {
 			changes, runBytes = append(changes, c), runBytes+len(c.Value)
 			if t := d.needs.Tables.Lookup(c.Key); t.Owns(c.Key) {
@@ -92,6 +95,10 @@ func (d *deadLetters) recall(ctx context.Context, p Progress, l DeadLetter) (c c
 		// Any value but the store's would overwrite a later version, or revive a deleted key.
 		value, found, err := d.source.lookUp(ctx, []byte(l.Key), client.Options{From: &p.Checkpoint, History: p.History})
 		return l.change(value), l.is(value, !found), err
+	case l.Table != table.Name && !l.Delete && table.Owns([]byte(l.Key)):
+		// The key has got its table since, so the value has yet to pass that table's rules.
+		value := table.View([]byte(l.Key), []byte(l.Value))
+		return l.change(value), value != nil, nil
 	}
 	return l.change([]byte(l.Value)), true, nil
 }

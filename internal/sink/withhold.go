@@ -7,13 +7,23 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// What a table withholds is taken out as values are read from the cluster, here and in source.lookUp.
+// What a table withholds is taken out as values are read from the cluster, here and in source.lookUp, and from a dead letter that is older than the table in deadLetters.recall.
 // So no destination, dead letter, error or log can have it. See journal/withholding.md.
 
 // An Audited Writer compares what it is given with the stores' own sums.
 type Audited interface {
 	// Withheld is told how much the sum of the feed's change at ts exceeds that of what Write gets of it.
 	Withheld(ts client.Timestamp, excess client.Sum)
+	// Filtered is told of a snapshot's row that its table leaves out. A dead letter for that row may go unwritten.
+	Filtered(row client.Change)
+}
+
+// leaveOut settles the dead letter of a row that its new table leaves out. The letter may lack the field by which it does.
+func leaveOut(row client.Change, w Writer, letters *letterSet) {
+	letters.dropFiltered(row)
+	if audited, ok := w.(Audited); ok {
+		audited.Filtered(row)
+	}
 }
 
 // readsBefore reports whether the feed must have previous values. They tell a filter whether the destination has a row.
@@ -23,7 +33,7 @@ func (j *job) readsBefore() bool {
 
 // withhold returns what the destination may see of some rows or changes, in their own memory.
 // A row that stops matching its table's filter is deleted, and one that begins to match is new.
-func (j *job) withhold(changes []client.Change, w Writer) []client.Change {
+func (j *job) withhold(changes []client.Change, w Writer, letters *letterSet) []client.Change {
 	if !j.needs.Tables.Withholds() {
 		return changes
 	}
@@ -36,6 +46,8 @@ func (j *job) withhold(changes []client.Change, w Writer) []client.Change {
 		}
 		if visible {
 			shown = append(shown, view)
+		} else if c.Row {
+			leaveOut(c, w, letters)
 		}
 		if isAudited && !c.Row {
 			excess := c.Sum()

@@ -142,6 +142,10 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if f, ok := w.format.(*debeziumFormat); ok {
 		f.oneKeyField = d.cfg.Schemas && (last.Version == 0 || last.oneKeyField)
 	}
+	if w.stored, err = w.stored.WithLoadOpened(w.tables); err != nil {
+		w.Close()
+		return nil, sink.Progress{}, err
+	}
 	return w, w.stored, nil
 }
 

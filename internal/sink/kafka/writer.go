@@ -332,7 +332,11 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			return err
 		}
 	}
-	w.inTransaction, w.stored, w.owed = false, p, owed
+	opened, err := p.WithLoadOpened(w.tables)
+	if err != nil {
+		return err
+	}
+	w.inTransaction, w.stored, w.owed = false, opened, owed
 	for _, t := range w.written() {
 		t.settled = t.lengths()
 		t.receipts.resume(record.Receipts[t.name], len(t.ends))

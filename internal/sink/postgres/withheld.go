@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -22,6 +23,15 @@ const auditsPartition = -1
 // Withheld implements sink.Audited.
 func (w *writer) Withheld(ts client.Timestamp, excess client.Sum) {
 	w.count(client.Change{TS: ts}, func(s *periodSums) { s.withheld = s.withheld.Plus(excess) })
+}
+
+// Filtered implements sink.Audited.
+func (w *writer) Filtered(row client.Change) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if held := w.waiting[string(row.Key)]; len(held) > 0 {
+		w.waiting[string(row.Key)] = slices.DeleteFunc(held, func(v waiting) bool { return v.ts == row.TS })
+	}
 }
 
 // seal returns a digest of whole values as {states} keeps it: in values_digest, with its tag in columns_digest.
