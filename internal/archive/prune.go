@@ -83,6 +83,9 @@ func (a *Archive) Prune(ctx context.Context, p *Pruning, meter Meter) error {
 			return fmt.Errorf("nothing was removed, because the oldest backup to keep is unusable: %w: take a new backup, or keep more", c.problems[0])
 		}
 	}
+	if err := a.checkNoNewStandby(ctx, p); err != nil {
+		return err
+	}
 	for _, b := range p.Backups {
 		if err := a.RemoveBackup(ctx, b.TS); err != nil {
 			return err
@@ -94,6 +97,18 @@ func (a *Archive) Prune(ctx context.Context, p *Pruning, meter Meter) error {
 		}
 	}
 	return nil
+}
+
+// checkNoNewStandby fails if a standby that p does not know may need what p removes. The reading of a backup can take hours.
+func (a *Archive) checkNoNewStandby(ctx context.Context, p *Pruning) error {
+	standbys, err := a.Standbys(ctx)
+	for _, s := range standbys {
+		known := slices.ContainsFunc(p.HeldBy, func(held *pb.ArchiveStandby) bool { return held.Cluster == s.Cluster })
+		if !known && max(s.Backup, s.Proven) < uint64(p.Oldest.TS) {
+			return fmt.Errorf("nothing was removed, because standby %d has begun from an earlier backup meanwhile: run the command again", s.Cluster)
+		}
+	}
+	return err
 }
 
 func (a *Archive) removeSegments(ctx context.Context, slot Slot, below uint64) error {

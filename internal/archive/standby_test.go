@@ -205,3 +205,21 @@ func TestAPromotionNeedsAFreshAnswerFromEveryOtherStandby(t *testing.T) {
 		t.Errorf("after a recorded promotion, another gets %v", err)
 	}
 }
+
+func TestPruningStopsForAStandbyThatHasBegunSinceItsPlan(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, 7), t.Context()
+	r.backUp(10)
+	r.backUp(14)
+	r.log("log", 0, 1, 9, 10, 11, 12, 13, 14, 15)
+	keep := Retention{Backups: 1, Since: timestamp.Max}
+	p, err := r.PlanPruning(ctx, keep)
+	must(t, err, r.NoteStandby(ctx, &pb.ArchiveStandby{Cluster: 8, Backup: 10}, 99))
+	if r.Prune(ctx, p, noMeter{}) == nil {
+		t.Error("the stale plan was carried out")
+	}
+	p, err = r.PlanPruning(ctx, keep)
+	must(t, err, r.Prune(ctx, p, noMeter{}))
+	_, _, _, err = r.restore(11)
+	must(t, err)
+}
