@@ -19,6 +19,7 @@ type courier struct {
 	db      *DB
 	backoff *retry.Backoffer
 	lost    bool
+	place   *tikv.KeyLocation // The range that has last answered.
 }
 
 func (db *DB) newCourier(ctx context.Context) *courier {
@@ -51,6 +52,7 @@ func (c *courier) deliver(key []byte, build func(inRange func(key []byte) bool) 
 		}
 		misrouted, err := resp.GetRegionError()
 		if err != nil || misrouted == nil {
+			c.place = place
 			return resp.Resp, err
 		}
 		// A store that names the new ranges has already put them into the cache.

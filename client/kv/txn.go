@@ -107,11 +107,26 @@ func (db *DB) batchGet(ctx context.Context, ts Timestamp, keys [][]byte) (map[st
 		}
 	}))
 	entries, err := snapshot.BatchGet(ctx, keys)
+	if replyTooLarge(err) && len(keys) > 1 {
+		return db.getInHalves(ctx, ts, keys)
+	}
 	if err != nil {
 		return nil, err
 	}
 	for key, entry := range entries {
 		values[key] = entry.Value
+	}
+	return values, nil
+}
+
+func (db *DB) getInHalves(ctx context.Context, ts Timestamp, keys [][]byte) (map[string][]byte, error) {
+	values := map[string][]byte{}
+	for half := range slices.Chunk(keys, (len(keys)+1)/2) {
+		some, err := db.batchGet(ctx, ts, half)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(values, some)
 	}
 	return values, nil
 }
@@ -137,20 +152,16 @@ func (t *Txn) Scan(ctx context.Context, start, end []byte, each func(key, value 
 		}
 		return !found || each(key, value)
 	}
-	rows, err := t.stock.GetSnapshot().Iter(start, end)
-	if err != nil {
-		return err
-	}
-	defer rows.Close()
-	for ; err == nil; err = errors.Join(rows.Next(), ctx.Err()) {
-		for ; len(own) > 0 && (!rows.Valid() || own[0] <= string(rows.Key())); own = own[1:] {
-			if stored := rows.Valid() && own[0] == string(rows.Key()); !stored && !visit([]byte(own[0]), nil, false) {
-				return nil
-			}
+	more := true
+	err := t.db.scan(ctx, t.Start(), start, end, func(key, value []byte) bool {
+		for ; more && len(own) > 0 && own[0] <= string(key); own = own[1:] {
+			more = own[0] == string(key) || visit([]byte(own[0]), nil, false)
 		}
-		if !rows.Valid() || !visit(rows.Key(), rows.Value(), true) {
-			return nil
-		}
+		more = more && visit(key, value, true)
+		return more
+	})
+	for ; err == nil && more && len(own) > 0; own = own[1:] {
+		more = visit([]byte(own[0]), nil, false)
 	}
 	return err
 }
