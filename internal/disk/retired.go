@@ -62,25 +62,6 @@ func Retired(nodeDir string, cluster uint64) ([]string, error) {
 	return paths, err
 }
 
-// DeleteRetired deletes the directories that Retired lists.
-func DeleteRetired(nodeDir string, cluster uint64) error {
-	paths, err := Retired(nodeDir, cluster)
-	for _, path := range paths {
-		err = errors.Join(err, os.RemoveAll(path))
-	}
-	return err
-}
-
-// DisownRetired renames the directories that Retired lists, so that they are of an unknown cluster.
-func DisownRetired(nodeDir string, cluster uint64) error {
-	paths, err := Retired(nodeDir, cluster)
-	for _, path := range paths {
-		name := retiredPrefix(0) + strings.TrimPrefix(filepath.Base(path), retiredPrefix(cluster))
-		err = errors.Join(err, os.Rename(path, filepath.Join(retiredDir(nodeDir), name)), SyncDir(retiredDir(nodeDir)))
-	}
-	return err
-}
-
 // SyncDir makes a directory's entries durable.
 func SyncDir(path string) error {
 	dir, err := os.Open(path)

@@ -43,7 +43,7 @@ const labelPrefix = "CLUSTER-"
 // label replaces any label from before a restore. It needs no sync: data without exactly one is only kept for longer.
 func (p *process) label(cluster uint64) error {
 	own := fmt.Sprint(labelPrefix, cluster)
-	labels, err := p.labels()
+	labels, err := labelsOf(p.dataDir())
 	for _, name := range labels {
 		if name != own && p.clusterOf(name) == cluster {
 			err = errors.Join(err, os.Remove(filepath.Join(p.dataDir(), name)))
@@ -55,8 +55,8 @@ func (p *process) label(cluster uint64) error {
 	return nil
 }
 
-func (p *process) labels() (names []string, _ error) {
-	entries, err := os.ReadDir(p.dataDir())
+func labelsOf(data string) (names []string, _ error) {
+	entries, err := os.ReadDir(data)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -78,14 +78,14 @@ func (p *process) clusterOf(label string) uint64 {
 }
 
 // owner returns the cluster that the data belongs to, or 0 unless it has exactly one label.
-func (p *process) owner() (uint64, error) {
-	labels, err := p.labels()
+func (p *process) owner(data string) (uint64, error) {
+	labels, err := labelsOf(data)
 	if len(labels) != 1 {
 		return 0, err
 	}
 	cluster := p.clusterOf(labels[0])
 	if served := cmp.Or(p.link.ClusterID(), cluster); cluster != 0 && served != cluster {
-		return 0, fmt.Errorf("%s belongs to another cluster (%d, and control serves %d): point --control at that cluster, or use an empty directory", p.dataDir(), cluster, served)
+		return 0, fmt.Errorf("%s belongs to another cluster (%d, and control serves %d): point --control at that cluster, or use an empty directory", data, cluster, served)
 	}
 	return cluster, nil
 }

@@ -2,6 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/disk"
@@ -15,12 +19,9 @@ const retiredCheckInterval = time.Second
 
 // retire sets the store's data aside, so that a new store can start in its place.
 func (p *process) retire(lost *lostDiskError) error {
-	owner, err := p.owner()
+	owner, err := p.owner(p.dataDir())
 	if err != nil {
 		return err
-	}
-	if view, _ := p.link.View(); view.Lineage.WroteOff(lost.store) {
-		owner = 0 // It may have the only copy of commits that the cluster has lost, so only an operator deletes it.
 	}
 	kept, err := disk.Retire(p.node.Dir, dataDirName, owner)
 	if err != nil {
@@ -37,8 +38,7 @@ func (p *process) retire(lost *lostDiskError) error {
 // range lives, while others may have lost their other disks too. And damaged data cannot
 // even say which ranges it held.
 func (s *store) deleteRetiredOnceRepaired() {
-	cluster := s.link.ClusterID()
-	paths, err := disk.Retired(s.node.Dir, cluster)
+	paths, err := disk.Retired(s.node.Dir, s.link.ClusterID())
 	if len(paths) == 0 && err == nil {
 		return
 	}
@@ -47,20 +47,36 @@ func (s *store) deleteRetiredOnceRepaired() {
 		return // The store has ended.
 	}
 	s.node.Log.Info("keeping retired data until every range has all of its replicas", "directories", paths)
-	for !s.replicationSince(s.ctx, since, 0).GetFullyReplicated() {
-		if !s.pause(retiredCheckInterval) {
+	for _, path := range paths {
+		err := s.deleteRetired(path, since)
+		for errors.Is(err, errUnderReplicated) && s.pause(retiredCheckInterval) {
+			err = s.deleteRetired(path, since)
+		}
+		switch {
+		case s.ctx.Err() != nil:
 			return
+		case errors.Is(err, errMayBeLastCopy):
+			s.node.Log.Warn("leaving retired data for an operator to delete", "directory", path, "reason", err)
+		case err != nil:
+			s.node.Log.Warn("cannot delete retired data", "directory", path, "error", err)
+		default:
+			s.node.Log.Info("deleted retired data, since every range has all of its replicas", "directory", path)
 		}
 	}
-	if view, _ := s.link.View(); view.Lineage.LostRanges(min(since, view.Horizon)) {
-		s.node.Log.Warn("leaving retired data for an operator to delete, since it may have commits that a recovery gave up", "error", disk.DisownRetired(s.node.Dir, cluster))
-		return
+}
+
+func (s *store) deleteRetired(path string, since timestamp.TS) error {
+	data := filepath.Join(path, dataDirName)
+	_, err := os.Stat(data)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = finishDeleting(data)
+	} else if err == nil {
+		err = s.deleteIfSpare(s.ctx, data, s.replicationSince(s.ctx, since, 0))
 	}
-	if err := disk.DeleteRetired(s.node.Dir, cluster); err != nil {
-		s.node.Log.Warn("cannot delete retired data, which is no longer needed", "error", err)
-		return
+	if err != nil {
+		return err
 	}
-	s.node.Log.Info("deleted retired data, since every range has all of its replicas", "directories", paths)
+	return os.Remove(path)
 }
 
 // replicationSince returns how well all keys are replicated, or nil unless every range has had

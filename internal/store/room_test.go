@@ -97,11 +97,16 @@ type gaugedStore struct {
 	control      *controltest.Cluster
 	dir, address string
 	disk         gaugedDisk
+	log          *os.File
 	stop         func()
 }
 
 func addGaugedStore(t *testing.T, control *controltest.Cluster, freeBytes uint64) *gaugedStore {
 	s := &gaugedStore{t: t, control: control, dir: t.TempDir(), address: controltest.FreeAddresses(t, 1)[0], disk: gaugedDisk{FS: vfs.Default}}
+	var err error
+	s.log, err = os.CreateTemp(t.TempDir(), "log")
+	must(t, err)
+	t.Cleanup(func() { s.log.Close() })
 	if s.start(freeBytes); !s.servesWithin(time.Minute) {
 		t.Fatal("a new store does not serve")
 	}
@@ -110,7 +115,7 @@ func addGaugedStore(t *testing.T, control *controltest.Cluster, freeBytes uint64
 
 func (s *gaugedStore) start(freeBytes uint64) {
 	s.disk.free.Store(freeBytes)
-	n, err := node.Open(node.Config{Role: "store", Data: s.dir, Listen: s.address, Log: slog.New(slog.DiscardHandler)})
+	n, err := node.Open(node.Config{Role: "store", Data: s.dir, Listen: s.address, Log: slog.New(slog.NewTextHandler(s.log, nil))})
 	must(s.t, err)
 	p, err := newProcess(n, Config{Control: s.control.Addresses(), Fatal: func(err error) { panic(err) }})
 	must(s.t, err)
