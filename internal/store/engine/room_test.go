@@ -154,3 +154,30 @@ func TestACompactionThatWouldFillTheDiskIsPutOff(t *testing.T) {
 		t.Fatalf("with room, the compaction failed, or left %d rows", countRows(t, e))
 	}
 }
+
+func TestTheBallastAndACompactionDoNotCountOnTheSameRoom(t *testing.T) {
+	t.Parallel()
+	disk, laying, compacted := newSmallDisk(vfs.NewMem(), 20<<20), make(chan struct{}), make(chan struct{})
+	files := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && disk.PathBase(op.Path) == ballastName {
+			close(laying)
+			select {
+			case <-compacted:
+			case <-time.After(time.Second): // The compaction waits, as it should.
+			}
+		}
+		return nil
+	}))
+	e, err := OpenPebble(PebbleConfig{Dir: "data", FS: files, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
+	check(t, err)
+	<-laying
+	table, err := disk.Create("data/compacted", vfs.WriteCategoryUnspecified)
+	for f := (&compactedFile{File: table, e: e}); err == nil; {
+		_, err = f.Write(make([]byte, 128<<10))
+	}
+	close(compacted)
+	check(t, e.Close()) // It waits for the ballast.
+	if free, reserve := e.space(); !errors.Is(err, errNoRoom) || free < reserve/floorShare/2 {
+		t.Fatalf("the compaction ended with %v, and %d bytes are free", err, free)
+	}
+}
