@@ -61,7 +61,7 @@ func (s *site) lead(store uint64) {
 	})
 }
 
-func TestAReplicaThatMissedAFileAndIsAwayForTheRestGetsItsRows(t *testing.T) {
+func TestAReplicaThatMissedAFileAndIsAwayIsAwaitedAndGetsItsRows(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Args: map[cluster.Role][]string{cluster.Control: {"--repair-after", "1h"}}})
 	large := strings.Repeat("so large that it is staged as tables", 25_000)
@@ -70,23 +70,30 @@ func TestAReplicaThatMissedAFileAndIsAwayForTheRestGetsItsRows(t *testing.T) {
 	r.failToRestore(dir)
 	missed := r.ingestButOnLast(dir)
 	r.NodeAt(missed.Address).Kill()
-	r.begin("restore", "--from", dir).succeeds()
+	c := r.begin("restore", "--from", dir)
+	await(t, "the restore to wait for the replica", func() bool { return strings.Contains(c.stderr(), "must count its rows") })
 	must(t, r.Start())
+	c.succeeds()
 	r.lead(missed.ID)
 	r.wantRows(r.now(), want)
 }
 
 func TestAClusterWhoseFollowersDifferFromTheLeaderIsNotOpened(t *testing.T) {
 	t.Parallel()
-	for counted := false; !counted; { // On a stalled machine, the followers may pass for absent.
-		r := start(t, cluster.Config{})
+	for _, away := range []bool{false, true} {
+		r := start(t, cluster.Config{Args: map[cluster.Role][]string{cluster.Control: {"--repair-after", "1h"}}})
 		ts := r.now()
 		dir := backupAt(t, ts)
 		r.failToRestore(dir)
-		r.ingestButOnLast(backupOf(t, ts, map[string]string{"a": "1", "stray": "2"}))
-		c := r.begin("restore", "--from", dir)
-		if counted = c.Wait() != nil || !strings.Contains(c.stderr(), "are not counted"); counted {
-			c.fails(1, "do not hold the backup's rows")
+		sound := r.NodeAt(r.ingestButOnLast(backupOf(t, ts, map[string]string{"a": "1", "stray": "2"})).Address)
+		if away {
+			r.Stores[(sound.Index+1)%len(r.Stores)].Kill()
 		}
+		c := r.begin("restore", "--from", dir)
+		if away {
+			await(t, "the restore to wait for the replica", func() bool { return strings.Contains(c.stderr(), "must count its rows") })
+			must(t, r.Start())
+		}
+		c.fails(1, "do not hold the backup's rows")
 	}
 }

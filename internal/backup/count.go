@@ -32,11 +32,10 @@ type tally struct {
 	rowsDiffer bool
 }
 
-// countPieces calls add, one call at a time, for some parts that tile the pieces. All replicas count, but for those that are away or far behind.
-// Changes have gone through Raft, so it fails if they differ among replicas.
+// countPieces calls add, one call at a time, for some parts that tile the pieces. Rows do not go through Raft, so it waits until every replica has counted them.
+// Changes do, so a replica that is away need not count those, and it fails if they differ.
 func (c *Cluster) countPieces(ctx context.Context, pieces []piece, of period, add func(piece, tally)) error {
 	var mu sync.Mutex
-	warn := sync.OnceFunc(func() { c.log.Warn("some replicas are away or behind, and are not counted") })
 	return c.spread(ctx, job{countLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
 		request := func(target *pb.StreamTarget, leader *pb.LeaderPoint) *pb.CountRequest {
 			return &pb.CountRequest{
@@ -47,8 +46,8 @@ func (c *Cluster) countPieces(ctx context.Context, pieces []piece, of period, ad
 		if err != nil {
 			return nil, err
 		}
-		if len(resp.Leader.GetFollowers()) < followers {
-			warn()
+		if of.rowsUntil != 0 && len(resp.Leader.GetFollowers()) < followers {
+			return nil, fmt.Errorf("a replica of %s is away or behind, and must count its rows: start its store, or add one to replace it", p.span)
 		}
 		var rowsDiffer atomic.Bool
 		if err := c.callFollowers(ctx, resp.Leader, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget) error {
