@@ -104,7 +104,9 @@ func (n *Node) CommandLine() []string {
 	flag("--data", n.Dir)
 	flag("--listen", n.Listen)
 	flag("--advertise", n.Advertise)
-	flag("--rack", n.Rack)
+	if n.Role == Store { // Each stands for a machine of its own.
+		flag("--rack", cmp.Or(n.Rack, n.Name))
+	}
 	flag("--shard", n.Shard)
 	switch {
 	case n.Role != Control && n.Control != nil:
