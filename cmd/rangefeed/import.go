@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -26,7 +27,7 @@ func newImport() *cobra.Command {
 		Use: "import FILE", Short: "Load a file of JSON lines, CSV or Parquet", Args: cobra.ExactArgs(1),
 		Long: `Write each row of a file as a JSON value, under --prefix followed by its field --key.
 The rows are written in many small transactions, so they appear in the feed.
-A key that has another value is overwritten.
+A key that has another value, or was deleted, is left alone unless you give --existing overwrite.
 
 The whole file is checked first, and nothing is written if a row is bad.
 If the command is interrupted, run it again: it skips the rows that are there.`,
@@ -41,12 +42,16 @@ If the command is interrupted, run it again: it skips the rows that are there.`,
 	f.BoolVar(&o.KeepLast, "keep-last", false, "where rows have the same key, import the last instead of refusing the file")
 	delimiter := f.String("delimiter", "", "the `CHARACTER` between the cells of CSV, or \\t (default: a comma, or a tab in a .tsv file)")
 	f.StringVar(&o.Quotes, "quotes", "", "what double quotes `MEAN` in CSV: csv, if they enclose cells, or text (default: csv, unless that is in doubt)")
+	f.StringVar(&o.Existing, "existing", "", "`WHAT` to do with keys that have another value or were deleted: keep or overwrite (default: keep them, and exit with an error)")
 	require(cmd, "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := chooseImportFormat(cmd, &o, args[0], *delimiter); err != nil {
 			return err
 		}
-		o.Log = slog.Default()
+		if o.Existing != "" && o.Existing != importer.Keep && o.Existing != importer.Overwrite {
+			return usageErrorf("--existing must be keep or overwrite")
+		}
+		o.Log, o.Certs = slog.Default(), *flags.certs
 		file, err := importer.Open(cmd.Context(), args[0], o)
 		if err != nil {
 			return unlessInterrupted(cmd, fmt.Errorf("nothing was imported: %w", err))
@@ -97,15 +102,20 @@ func (f adminFlags) writeImport(file *importer.File) error {
 	defer db.Close()
 	return f.runQuietly(func(admin *client.Admin) error {
 		r, err := file.Write(f.cmd.Context(), db.TiKV(), admin)
-		if err != nil {
+		if errors.Is(err, importer.ErrUndecided) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("the import is unfinished, and the same command resumes it: %w", err)
 		}
 		count := func(n uint64) string { return humanize.Comma(int64(n)) }
-		var superseded string
+		var leftOut string
 		if r.Superseded > 0 {
-			superseded = fmt.Sprintf(", %s left out for a later row with the same key", count(r.Superseded))
+			leftOut = fmt.Sprintf(", %s left out for a later row with the same key", count(r.Superseded))
+		}
+		if r.Kept > 0 {
+			leftOut += fmt.Sprintf(", %s left out for another value or a deletion", count(r.Kept))
 		}
 		return f.print(f.cmd, r, "Rows in the file: %s. Of those, %s written (%s over another value), %s already there%s.",
-			count(r.Rows), count(r.Written), count(r.Replaced), count(r.Unchanged), superseded)
+			count(r.Rows), count(r.Written), count(r.Replaced), count(r.Unchanged), leftOut)
 	})
 }

@@ -35,6 +35,21 @@ type row struct {
 
 func (r row) size() uint64 { return uint64(len(r.key) + len(r.value)) }
 
+func sizeOf(batch []row) (size uint64) {
+	for _, r := range batch {
+		size += r.size()
+	}
+	return size
+}
+
+func keysOf(batch []row) [][]byte {
+	keys := make([][]byte, len(batch))
+	for i, r := range batch {
+		keys[i] = r.key
+	}
+	return keys
+}
+
 // An emitter takes each record as JSON, which it may keep, and how far the file has been read.
 type emitter func(place int, offset int64, value []byte) error
 

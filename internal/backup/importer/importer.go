@@ -17,6 +17,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rangefeed/rangefeed/internal/backup"
+	"github.com/rangefeed/rangefeed/internal/span"
 )
 
 const (
@@ -34,6 +35,10 @@ type Options struct {
 	Key, Prefix string
 	// KeepLast lets the last row with each key win. Without it, a repeated key is an error.
 	KeepLast bool
+	// Existing is Keep or Overwrite. By default such a key is kept, and the import ends with ErrUndecided.
+	Existing string
+	// Certs is the directory of certificates with which to read the feed.
+	Certs string
 	// RangeBytes is how much of the rows to put in each range. Default: 32 MiB.
 	RangeBytes uint64
 	Log        *slog.Logger
@@ -48,6 +53,9 @@ type File struct {
 
 	rows, bytes uint64
 	splits      [][]byte
+	span        span.Span       // From the least key to the greatest.
+	hashes      []uint64        // Those of the keys, in order.
+	changed     map[string]bool // See changedKeys.
 	// last has the place of the last row with each key that may be repeated.
 	last map[string]int
 }
@@ -82,6 +90,12 @@ func (f *File) check(ctx context.Context) error {
 	stride := max(1, cmp.Or(f.options.RangeBytes, defaultRangeBytes)/samplesPerRange)
 	f.meter.Begin("checking rows", uint64(f.info.Size()))
 	err := f.each(ctx, f.meter.Add, func(r row) error {
+		if len(hashes) == 0 || bytes.Compare(r.key, f.span.Start) < 0 {
+			f.span.Start = r.key
+		}
+		if bytes.Compare(r.key, f.span.End) >= 0 {
+			f.span.End = span.Key(r.key).End
+		}
 		hashes = append(hashes, xxhash.Sum64(r.key))
 		for f.bytes += r.size(); uint64(len(samples)) < f.bytes/stride; {
 			samples = append(samples, r.key)
@@ -98,12 +112,19 @@ func (f *File) check(ctx context.Context) error {
 		f.splits = append(f.splits, samples[i])
 	}
 	f.splits = slices.CompactFunc(f.splits, bytes.Equal)
+	slices.Sort(hashes)
+	f.hashes = hashes
 	return f.findRepeats(ctx, hashes)
+}
+
+// mayHave reports false for nearly every key that the file lacks.
+func (f *File) mayHave(key []byte) bool {
+	_, found := slices.BinarySearch(f.hashes, xxhash.Sum64(key))
+	return found
 }
 
 // findRepeats reads the file again if two keys have one hash, and compares those keys themselves.
 func (f *File) findRepeats(ctx context.Context, hashes []uint64) error {
-	slices.Sort(hashes)
 	shared := map[uint64]bool{}
 	for i, hash := range hashes[1:] {
 		if hash == hashes[i] {

@@ -19,7 +19,7 @@ const maxLineBytes = 4 * change.MaxValueBytes
 
 const byteOrderMark = "\ufeff"
 
-// text returns the file without its byte order mark, or says why it is not text that can be read.
+// text returns the file without its byte order marks, or says why it is not text that can be read.
 func (f *File) text() (io.Reader, error) {
 	in := bufio.NewReaderSize(io.NewSectionReader(f.file, 0, f.info.Size()), 64<<10)
 	peeked, _ := in.Peek(in.Size()) // The reader meets any error again.
@@ -32,11 +32,33 @@ func (f *File) text() (io.Reader, error) {
 		return nil, errors.New("the file is UTF-16 or UTF-32: save it as UTF-8")
 	case strings.Contains(strings.TrimSpace(start), "\r") && !strings.Contains(start, "\n"):
 		return nil, errCarriageReturns
-	case strings.HasPrefix(start, byteOrderMark): // A program that took the mark for text has added a second.
-		_, err := in.Discard(len(start) - len(strings.TrimLeft(start, byteOrderMark)))
-		return in, err
 	}
-	return in, nil
+	return &unmarked{in: in}, nil
+}
+
+// An unmarked text has no byte order mark at the start of any line. Files that have been joined have one
+// each, and a program that took the mark for text has added a second.
+type unmarked struct {
+	in      *bufio.Reader
+	rest    []byte
+	midLine bool
+}
+
+func (u *unmarked) Read(p []byte) (int, error) {
+	for len(u.rest) == 0 {
+		line, err := u.in.ReadSlice('\n')
+		long := errors.Is(err, bufio.ErrBufferFull)
+		if err != nil && !long && (len(line) == 0 || !errors.Is(err, io.EOF)) {
+			return 0, err
+		}
+		if !u.midLine {
+			line = bytes.TrimLeft(line, byteOrderMark)
+		}
+		u.rest, u.midLine = line, long
+	}
+	n := copy(p, u.rest)
+	u.rest = u.rest[n:]
+	return n, nil
 }
 
 var errCarriageReturns = errors.New("the lines end in a carriage return (CR) alone: save the file with LF or CRLF")
@@ -66,7 +88,6 @@ func (f *File) eachLine(visit func(line int, offset int64, text []byte) error) e
 
 func (f *File) readJSONLines(emit emitter) error {
 	return f.eachLine(func(line int, offset int64, text []byte) error {
-		text = bytes.TrimLeft(text, byteOrderMark) // Files that have been joined have one each.
 		return emit(line, offset, bytes.Clone(bytes.TrimSpace(text)))
 	})
 }
@@ -162,7 +183,7 @@ func checkHeader(header []string, key string) error {
 // repeatsHeader reports whether a row has the header's names, in any order.
 func repeatsHeader(header, cells []string) bool {
 	for _, name := range header {
-		if !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimPrefix(cell, byteOrderMark) == name }) {
+		if !slices.Contains(cells, name) {
 			return false
 		}
 	}

@@ -24,7 +24,7 @@ const (
 	patience = 2 * time.Minute
 )
 
-// A Result accounts for every row: Rows is the sum of Written, Unchanged and Superseded.
+// A Result accounts for every row: Rows is the sum of Written, Unchanged, Kept and Superseded.
 type Result struct {
 	Rows    uint64 `json:"rows"`
 	Written uint64 `json:"written"`
@@ -32,12 +32,26 @@ type Result struct {
 	Replaced uint64 `json:"replaced"`
 	// Unchanged counts the rows that the cluster had already.
 	Unchanged uint64 `json:"unchanged"`
+	// Kept counts the rows that were left out because their keys have another value, or were deleted.
+	Kept uint64 `json:"kept"`
 	// Superseded counts the rows that gave way to a later one with the same key.
 	Superseded uint64 `json:"superseded"`
 }
 
 // Write commits the rows that the cluster does not have yet. So to resume, call it again.
 func (f *File) Write(ctx context.Context, db *txnkv.Client, admin *client.Admin) (Result, error) {
+	if f.options.Existing != Overwrite {
+		err := f.retry(ctx, func() (err error) {
+			f.changed, err = f.changedKeys(ctx, admin)
+			return err
+		})
+		if err == nil && f.options.Existing == "" {
+			err = f.checkHistory(ctx, db)
+		}
+		if err != nil {
+			return Result{}, err
+		}
+	}
 	if len(f.splits) > 0 {
 		f.options.Log.Info("splitting and scattering", "ranges", len(f.splits)+1)
 		if err := f.retry(ctx, func() error { return admin.SplitAndScatter(ctx, f.splits...) }); err != nil {
@@ -50,12 +64,10 @@ func (f *File) Write(ctx context.Context, db *txnkv.Client, admin *client.Admin)
 	for i := range counts {
 		group.Go(func() error {
 			for batch := range batches {
-				if err := f.retry(ctx, func() error { return commit(ctx, db, batch, &counts[i]) }); err != nil {
+				if err := f.retry(ctx, func() error { return f.commit(ctx, db, batch, &counts[i]) }); err != nil {
 					return fmt.Errorf("writing the rows from %s: %w", f.describe(batch[0].place), err)
 				}
-				for _, r := range batch {
-					f.meter.Add(r.size())
-				}
+				f.meter.Add(sizeOf(batch))
 			}
 			return nil
 		})
@@ -63,7 +75,14 @@ func (f *File) Write(ctx context.Context, db *txnkv.Client, admin *client.Admin)
 	total := Result{Rows: f.rows}
 	group.Go(func() (err error) {
 		defer close(batches)
-		total.Superseded, err = f.send(ctx, batches)
+		total.Superseded, err = f.eachBatch(ctx, func(batch []row) error {
+			select {
+			case batches <- batch:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
 		return err
 	})
 	err := group.Wait()
@@ -71,22 +90,22 @@ func (f *File) Write(ctx context.Context, db *txnkv.Client, admin *client.Admin)
 		total.Written += c.Written
 		total.Replaced += c.Replaced
 		total.Unchanged += c.Unchanged
+		total.Kept += c.Kept
+	}
+	if err == nil && total.Kept > 0 && f.options.Existing == "" {
+		err = fmt.Errorf("all rows are imported but %d, whose keys have another value or were deleted: %w", total.Kept, ErrUndecided)
 	}
 	return total, err
 }
 
-// send cuts the file into batches. No key is sent twice, so the batches may commit in any order.
-func (f *File) send(ctx context.Context, batches chan<- []row) (superseded uint64, err error) {
+// eachBatch cuts the file into batches. No key comes twice, so they may commit in any order.
+func (f *File) eachBatch(ctx context.Context, visit func([]row) error) (superseded uint64, err error) {
 	var batch []row
 	var size uint64
 	flush := func() error {
-		select {
-		case batches <- batch:
-			batch, size = nil, 0
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		whole := batch
+		batch, size = nil, 0
+		return visit(whole)
 	}
 	err = f.each(ctx, func(uint64) {}, func(r row) error {
 		if r.place < f.last[string(r.key)] {
@@ -116,9 +135,9 @@ func (f *File) retry(ctx context.Context, step func() error) error {
 	}
 }
 
-// commit writes the rows that differ from the cluster's, and counts them if it succeeds. Its read waits for
+// commit writes the rows that the cluster is to get, and counts them if it succeeds. Its read waits for
 // the outcome of any earlier attempt, so a row enters the feed once even if that outcome was never heard.
-func commit(ctx context.Context, db *txnkv.Client, batch []row, count *Result) error {
+func (f *File) commit(ctx context.Context, db *txnkv.Client, batch []row, count *Result) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	txn, err := db.Begin()
@@ -129,20 +148,20 @@ func commit(ctx context.Context, db *txnkv.Client, batch []row, count *Result) e
 	var background sync.WaitGroup
 	defer func() { _ = txn.Rollback() }() // This does nothing after Commit.
 	txn.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { background.Add(1) }, Post: background.Done})
-	keys := make([][]byte, len(batch))
-	for i, r := range batch {
-		keys[i] = r.key
-	}
-	held, err := txn.BatchGet(ctx, keys)
+	held, err := txn.BatchGet(ctx, keysOf(batch))
 	if err != nil {
 		return err
 	}
 	next := *count
 	for _, r := range batch {
-		if old, ok := held[string(r.key)]; bytes.Equal(old.Value, r.value) {
+		switch old, ok := held[string(r.key)]; {
+		case bytes.Equal(old.Value, r.value):
 			next.Unchanged++
 			continue
-		} else if ok {
+		case f.options.Existing != Overwrite && (ok || f.changed[string(r.key)]):
+			next.Kept++
+			continue
+		case ok:
 			next.Replaced++
 		}
 		next.Written++

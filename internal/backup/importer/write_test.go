@@ -25,7 +25,7 @@ func TestAnImportThatIsResumedAndLosesAStorePutsEachRowInTheFeedOnce(t *testing.
 	f, err := open(t, content.String(), Options{Format: JSONLines, KeepLast: true, RangeBytes: 256 << 10})
 	must(t, err)
 
-	c := clustertest.Start(t, cluster.Config{})
+	c := clustertest.Start(t, cluster.Config{Captures: 1})
 	db, err := kv.Open(t.Context(), kv.Config{Control: c.ControlAddrs()})
 	must(t, err)
 	defer db.Close()
