@@ -204,6 +204,11 @@ func TestARestoreThatFailsServesNobodyAndCanBeResumed(t *testing.T) {
 	last.awaitLine("restoring")
 	r.Stores[1].Kill()
 	r.Controls[0].Kill()
+	await(t, "the restore to load the rest without them", func() bool {
+		status, err := r.admin.Status(ctx)
+		return err == nil && !status.Restoring || strings.Contains(last.stderr(), "must count its rows")
+	})
+	must(t, r.Stores[1].Start())
 	last.succeeds()
 	r.wantRows(r.now(), want)
 }

@@ -23,7 +23,11 @@ const (
 )
 
 // A period selects the versions above from and at or below until. Those at or below rowsUntil are rows, and the others are changes.
-type period struct{ from, rowsUntil, until timestamp.TS }
+type period struct {
+	from, rowsUntil, until timestamp.TS
+	// everyReplica must count. Rows do not go through Raft, so nothing else proves that a replica has them.
+	everyReplica bool
+}
 
 // A tally is what a range's leader holds of some keys.
 type tally struct {
@@ -32,8 +36,8 @@ type tally struct {
 	rowsDiffer bool
 }
 
-// countPieces calls add, one call at a time, for some parts that tile the pieces. Rows do not go through Raft, so it waits until every replica has counted them.
-// Changes do, so a replica that is away need not count those, and it fails if they differ.
+// countPieces calls add, one call at a time, for some parts that tile the pieces. Replicas that are away or far behind are left out, unless every one must count.
+// Changes have gone through Raft, so it fails if they differ among replicas.
 func (c *Cluster) countPieces(ctx context.Context, pieces []piece, of period, add func(piece, tally)) error {
 	var mu sync.Mutex
 	return c.spread(ctx, job{countLanes, func(ctx context.Context, store pb.BulkClient, target *pb.StreamTarget, p piece) ([]byte, error) {
@@ -46,7 +50,7 @@ func (c *Cluster) countPieces(ctx context.Context, pieces []piece, of period, ad
 		if err != nil {
 			return nil, err
 		}
-		if of.rowsUntil != 0 && len(resp.Leader.GetFollowers()) < followers {
+		if of.everyReplica && len(resp.Leader.GetFollowers()) < followers {
 			return nil, fmt.Errorf("a replica of %s is away or behind, and must count its rows: start its store, or add one to replace it", p.span)
 		}
 		var rowsDiffer atomic.Bool
@@ -70,11 +74,11 @@ func (c *Cluster) countPieces(ctx context.Context, pieces []piece, of period, ad
 	}}, pieces)
 }
 
-// count returns the spans in which some replica does not hold exactly the backup's rows, and the sum of the later changes up to until.
-func (r *restore) count(ctx context.Context, what string, until timestamp.TS) (wrong []piece, changes *pb.ArchiveSum, err error) {
+// count returns the spans in which some replica does not hold exactly the backup's rows, and the sum of the later changes of the period.
+func (r *restore) count(ctx context.Context, what string, of period) (wrong []piece, changes *pb.ArchiveSum, err error) {
 	r.meter.Begin(what, r.plan.Manifest.Sum.GetRawBytes())
 	rows, differ, changes := make([]pb.ArchiveSum, len(r.plan.Spans)), make([]bool, len(r.plan.Spans)), &pb.ArchiveSum{}
-	err = r.countPieces(ctx, r.pieces(), period{rowsUntil: r.base(), until: until}, func(p piece, t tally) {
+	err = r.countPieces(ctx, r.pieces(), of, func(p piece, t tally) {
 		if file := r.plan.Spans[p.item]; bytes.Equal(p.span.End, file.End) {
 			r.meter.Add(file.Sum.GetRawBytes())
 		}
@@ -87,7 +91,7 @@ func (r *restore) count(ctx context.Context, what string, until timestamp.TS) (w
 
 // checkRows is count, and fails unless the rows are right.
 func (r *restore) checkRows(ctx context.Context, until timestamp.TS) (changes *pb.ArchiveSum, _ error) {
-	wrong, changes, err := r.count(ctx, "counting the rows again", until)
+	wrong, changes, err := r.count(ctx, "counting the rows again", period{rowsUntil: r.base(), until: until, everyReplica: true})
 	if err == nil && len(wrong) > 0 {
 		err = fmt.Errorf("the stores do not hold the backup's rows in %d spans, of which the first is %s: %s", len(wrong), wrong[0].span, mismatchAdvice)
 	}

@@ -84,7 +84,7 @@ func (r *restore) loadBase(ctx context.Context, resumed bool) error {
 	var lacking []piece
 	var err error
 	if resumed {
-		lacking, _, err = r.count(ctx, "looking for the rows that are loaded already", r.base())
+		lacking, _, err = r.count(ctx, "looking for the rows that are loaded already", period{rowsUntil: r.base(), until: r.base()})
 	} else {
 		lacking = r.pieces()
 	}
