@@ -7,7 +7,7 @@ func TestStoresOnOneMachineAreOneRackByDefault(t *testing.T) {
 	s := start(t, 3)
 	for _, n := range s.Stores {
 		n.Stop()
-		n.Args = append(n.Args, "--rack=")
+		n.Rack = ""
 		s.startNodes(n)
 	}
 	s.eventually("the three stores count as one rack", func() bool {

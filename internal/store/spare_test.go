@@ -51,11 +51,17 @@ func TestOnlyDataThatHasOutlivedTheLastLossIsDeleted(t *testing.T) {
 		_, err := admin.RecoverRanges(t.Context(), client.RecoverOptions{Lost: []uint64{2, 3}, Confirm: true})
 		return err
 	})
-	status, err := admin.WaitReady(t.Context(), 3, 0)
-	must(t, err)
+	cluster := survivor.link.ClusterID()
+	awaitSuccess(t, func() (err error) {
+		now, err := admin.Status(t.Context())
+		if err != nil || now.Leaderless+now.UnderReplicated > 0 {
+			return errors.Join(err, fmt.Errorf("some range is not whole: %+v", now))
+		}
+		return nil
+	})
 
 	// A store with damaged files retires them without learning its id.
-	retired, err := disk.Retire(damaged.dir, dataDirName, status.ClusterID)
+	retired, err := disk.Retire(damaged.dir, dataDirName, cluster)
 	must(t, err)
 	damaged.start(ample)
 	full.start(0)
@@ -69,7 +75,7 @@ func TestOnlyDataThatHasOutlivedTheLastLossIsDeleted(t *testing.T) {
 		}
 	}
 
-	own, survived := fmt.Sprint(labelPrefix, status.ClusterID), survivorLabel(survivor.current.Load().Lineage())
+	own, survived := fmt.Sprint(labelPrefix, cluster), survivorLabel(survivor.current.Load().Lineage())
 	_, err = os.Stat(filepath.Join(survivor.dataDir(), survived))
 	must(t, err)
 	for i, labels := range [][]string{{own, survived}, {own}, {survived}, {own, "SURVIVED--2"}, {labelPrefix + "1", survived}} {

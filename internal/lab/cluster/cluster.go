@@ -146,6 +146,8 @@ func (c *Cluster) Add(role Role) (n *Node, err error) {
 		}
 	case role == Store && c.cfg.Racks > 0:
 		n.Rack = fmt.Sprintf("r%d", i%c.cfg.Racks+1)
+	case role == Store:
+		n.Rack = name // It stands for a machine of its own.
 	case role == Capture && c.cfg.Shards > 1:
 		n.Shard = fmt.Sprintf("%d/%d", i%c.cfg.Shards, c.cfg.Shards)
 	}

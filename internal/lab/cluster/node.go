@@ -104,9 +104,7 @@ func (n *Node) CommandLine() []string {
 	flag("--data", n.Dir)
 	flag("--listen", n.Listen)
 	flag("--advertise", n.Advertise)
-	if n.Role == Store { // Each stands for a machine of its own.
-		flag("--rack", cmp.Or(n.Rack, n.Name))
-	}
+	flag("--rack", n.Rack)
 	flag("--shard", n.Shard)
 	switch {
 	case n.Role != Control && n.Control != nil:
