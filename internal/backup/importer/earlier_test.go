@@ -41,7 +41,7 @@ func TestAnImportThatIsRunAgainUndoesNoLaterWrite(t *testing.T) {
 	must(t, f.retry(ctx, func() error {
 		status, err := admin.Status(ctx)
 		if err == nil {
-			_, err = admin.GC(ctx, status.Now)
+			_, err = admin.ForceGC(ctx, status.Now)
 		}
 		return err
 	}))
