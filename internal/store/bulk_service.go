@@ -15,7 +15,7 @@ import (
 func (s *store) newBulkServer() *bulk.Server {
 	return bulk.NewServer(bulk.Config{
 		Check: func(t *pb.StreamTarget) error { return t.Check(s.cluster, s.id, s.link.Timeline) },
-		Read:  s.history.Read, Submit: s.Submit, Restoring: s.closedForRestore, Engine: s.disk,
+		Read:  s.history.Read, Submit: s.Submit, Restoring: s.closedForRestore, Engine: s.disk, Fence: s.cfg.Backups,
 		OnLoop: func(f func(*replica.Host) error) error {
 			if err, ran := get(s, func() error { return f(s.host) }); ran {
 				return err

@@ -35,6 +35,7 @@ type Config struct {
 	Submit func([]*replica.Request)
 	// OnLoop runs a function on the store's loop, and returns its error.
 	OnLoop func(func(*replica.Host) error) error
+	Fence  *Fence
 	// Engine is only for making stages.
 	Engine engine.Engine
 	// Restoring asks control whether the cluster is being restored.
@@ -58,6 +59,9 @@ func NewServer(cfg Config) *Server {
 }
 
 func (s *Server) open(location *pb.Location) (*archive.Archive, error) {
+	if err := s.cfg.Fence.check(location); err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.opened == nil || !proto.Equal(s.opened.Location(), location) {
