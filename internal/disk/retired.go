@@ -62,6 +62,13 @@ func Retired(nodeDir string, cluster uint64) ([]string, error) {
 	return paths, err
 }
 
+// Disown renames a directory that Retired has listed, so that it is of an unknown cluster, and returns its new path.
+func Disown(path string, cluster uint64) (string, error) {
+	dir, name := filepath.Split(path)
+	kept := filepath.Join(dir, retiredPrefix(0)+strings.TrimPrefix(name, retiredPrefix(cluster)))
+	return kept, errors.Join(os.Rename(path, kept), SyncDir(dir))
+}
+
 // SyncDir makes a directory's entries durable.
 func SyncDir(path string) error {
 	dir, err := os.Open(path)

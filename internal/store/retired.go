@@ -23,6 +23,9 @@ func (p *process) retire(lost *lostDiskError) error {
 	if err != nil {
 		return err
 	}
+	if view, _ := p.link.View(); view.Lineage.WroteOff(lost.store) {
+		owner = 0 // The store may be taken back to a release that goes only by this name.
+	}
 	kept, err := disk.Retire(p.node.Dir, dataDirName, owner)
 	if err != nil {
 		return err
@@ -56,7 +59,8 @@ func (s *store) deleteRetiredOnceRepaired() {
 		case s.ctx.Err() != nil:
 			return
 		case errors.Is(err, errMayBeLastCopy):
-			s.node.Log.Warn("leaving retired data for an operator to delete", "directory", path, "reason", err)
+			kept, failure := disk.Disown(path, s.link.ClusterID())
+			s.node.Log.Warn("leaving retired data for an operator to delete", "directory", kept, "reason", err, "error", failure)
 		case err != nil:
 			s.node.Log.Warn("cannot delete retired data", "directory", path, "error", err)
 		default:

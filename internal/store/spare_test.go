@@ -61,7 +61,7 @@ func TestOnlyDataThatHasOutlivedTheLastLossIsDeleted(t *testing.T) {
 	})
 
 	// A store with damaged files retires them without learning its id.
-	retired, err := disk.Retire(damaged.dir, dataDirName, cluster)
+	_, err = disk.Retire(damaged.dir, dataDirName, cluster)
 	must(t, err)
 	damaged.start(ample)
 	full.start(0)
@@ -69,7 +69,8 @@ func TestOnlyDataThatHasOutlivedTheLastLossIsDeleted(t *testing.T) {
 	full.awaitLog("has been replaced, but keeps its data")
 	full.disk.free.Store(ample) // As that message advises.
 	full.awaitLog("leaving retired data for an operator to delete")
-	for _, data := range []string{retired, filepath.Join(full.dir, "retired", "*", dataDirName)} {
+	for _, s := range []*gaugedStore{damaged, full} {
+		data := filepath.Join(s.dir, "retired", "cluster-0-*", dataDirName)
 		if kept, _ := filepath.Glob(filepath.Join(data, "MANIFEST-*")); len(kept) == 0 {
 			t.Errorf("%s is gone, and may have had the last copy of a commit", data)
 		}

@@ -14,6 +14,8 @@ So is data without this cluster's label. That also covers a store that returns a
 We weighed two other rules. The store's id in a label would miss data that was retired before the recovery. Keeping all data once a cluster has had any loss is safe,
 but such a cluster would never again clear a disk unaided.
 
+Our first version stopped naming such data `cluster-0-`, which seemed needless. A tester of the fix took the store back to the release before, which goes only by that name, and it deleted the data. The name is back.
+
 **Cost.** One empty file for each loss, which earlier releases ignore. A full store that was given up stays stopped until it is given room.
 
 **Test.** `TestOnlyDataThatHasOutlivedTheLastLossIsDeleted` in `internal/store`.

@@ -3,7 +3,6 @@ package conformance
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -126,8 +125,7 @@ func TestRecoverBringsBackRangesAndHidesNoGap(t *testing.T) {
 	s.restart(nil, intact)
 	for _, returned := range n[3:] {
 		s.eventually(returned.Name+" has set its data aside for good", func() bool {
-			return strings.Contains(string(must(os.ReadFile(returned.Log))), "leaving retired data for an operator to delete") &&
-				len(must(filepath.Glob(filepath.Join(returned.Dir, "retired", "cluster-*", "data")))) == 1
+			return len(must(filepath.Glob(filepath.Join(returned.Dir, "retired", "cluster-0-*", "data")))) == 1
 		})
 	}
 	if got := strings.Fields(string(s.rangefeed(0, "kv", "scan", ""))); !slices.Equal(got, []string{"a", "1", "m", "2"}) {
