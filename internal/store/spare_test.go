@@ -48,7 +48,10 @@ func TestOnlyDataThatHasOutlivedTheLastLossIsDeleted(t *testing.T) {
 	add()
 	add()
 	awaitSuccess(t, func() error {
-		_, err := admin.RecoverRanges(t.Context(), client.RecoverOptions{Lost: []uint64{2, 3}, Confirm: true})
+		done, err := admin.RecoverRanges(t.Context(), client.RecoverOptions{Lost: []uint64{2, 3}, Confirm: true})
+		if err == nil && len(done.Losses) == 0 {
+			return errors.New("the survivor has yet to miss its peers")
+		}
 		return err
 	})
 	cluster := survivor.link.ClusterID()
