@@ -71,7 +71,7 @@ func TestOnlyDataThatHasOutlivedTheLastLossIsDeleted(t *testing.T) {
 	damaged.awaitLog("leaving retired data for an operator to delete")
 	full.awaitLog("has been replaced, but keeps its data")
 	full.disk.free.Store(ample) // As that message advises.
-	full.awaitLog("leaving retired data for an operator to delete")
+	full.awaitLog("set this store's data aside")
 	for _, s := range []*gaugedStore{damaged, full} {
 		data := filepath.Join(s.dir, "retired", "cluster-0-*", dataDirName)
 		if kept, _ := filepath.Glob(filepath.Join(data, "MANIFEST-*")); len(kept) == 0 {
