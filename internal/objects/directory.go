@@ -4,26 +4,43 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 )
 
 // A directory keeps objects on a file system that has hard links.
-type directory string
-
-func (d directory) Read(_ context.Context, path string) ([]byte, error) {
-	return os.ReadFile(filepath.Join(string(d), path))
+type directory struct {
+	root string
+	// written says that a file has been put under the root. If the root is missing after that, it is not new: its file system may have been unmounted.
+	written atomic.Bool
 }
 
-func (d directory) Open(_ context.Context, path string) (*os.File, error) {
-	return os.Open(filepath.Join(string(d), path))
+// checkRoot is called when something under the root was not found.
+func (d *directory) checkRoot() error {
+	if !d.written.Load() {
+		return nil
+	}
+	if _, err := os.Stat(d.root); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return RefusedError{fmt.Errorf("the directory %s has been deleted or unmounted while it was in use; mount it or put it back, and start again", d.root)}
 }
 
-func (d directory) List(_ context.Context, path, after string) (names []string, err error) {
-	entries, err := os.ReadDir(filepath.Join(string(d), path))
+func (d *directory) Read(_ context.Context, path string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(d.root, path))
+}
+
+func (d *directory) Open(_ context.Context, path string) (*os.File, error) {
+	return os.Open(filepath.Join(d.root, path))
+}
+
+func (d *directory) List(_ context.Context, path, after string) (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(d.root, path))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, d.checkRoot()
 	}
 	for _, e := range entries {
 		if e.Name() > after {
@@ -33,11 +50,11 @@ func (d directory) List(_ context.Context, path, after string) (names []string, 
 	return names, err
 }
 
-func (d directory) Sizes(ctx context.Context, path string) (map[string]int64, error) {
+func (d *directory) Sizes(ctx context.Context, path string) (map[string]int64, error) {
 	names, err := d.List(ctx, path, "")
 	sizes := map[string]int64{}
 	for _, name := range names {
-		if info, err := os.Stat(filepath.Join(string(d), path, name)); err == nil {
+		if info, err := os.Stat(filepath.Join(d.root, path, name)); err == nil {
 			sizes[name] = info.Size()
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -46,25 +63,25 @@ func (d directory) Sizes(ctx context.Context, path string) (map[string]int64, er
 	return sizes, err
 }
 
-func (d directory) spoolDir(slot string) string { return filepath.Join(string(d), ".spool", slot) }
+func (d *directory) spoolDir(slot string) string { return filepath.Join(d.root, ".spool", slot) }
 
-func (d directory) Spool(slot string) (*os.File, error) { return createIn(d.spoolDir(slot), "") }
+func (d *directory) Spool(slot string) (*os.File, error) { return d.createIn(d.spoolDir(slot), "") }
 
 // createIn makes a file with a random name.
-func createIn(dir, prefix string) (*os.File, error) {
-	if err := makeDir(dir); err != nil {
+func (d *directory) createIn(dir, prefix string) (*os.File, error) {
+	if err := d.makeDir(dir); err != nil {
 		return nil, err
 	}
 	// Not os.CreateTemp, whose files only their owner may read.
 	return os.OpenFile(filepath.Join(dir, prefix+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
 }
 
-func (d directory) Sweep(slot string) error { return os.RemoveAll(d.spoolDir(slot)) }
+func (d *directory) Sweep(slot string) error { return os.RemoveAll(d.spoolDir(slot)) }
 
 // Create links, because a rename would replace what is there.
-func (d directory) Create(_ context.Context, path string, spooled *os.File) error {
-	path = filepath.Join(string(d), path)
-	if err := makeDir(filepath.Dir(path)); err != nil {
+func (d *directory) Create(_ context.Context, path string, spooled *os.File) error {
+	path = filepath.Join(d.root, path)
+	if err := d.makeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := spooled.Sync(); err != nil {
@@ -73,12 +90,13 @@ func (d directory) Create(_ context.Context, path string, spooled *os.File) erro
 	if err := os.Link(spooled.Name(), path); err != nil {
 		return err
 	}
+	d.written.Store(true)
 	return syncDir(filepath.Dir(path))
 }
 
 // Write spools beside the file, so that what a crash leaves goes when that directory is removed.
-func (d directory) Write(ctx context.Context, path string, data []byte) error {
-	spooled, err := createIn(filepath.Dir(filepath.Join(string(d), path)), ".")
+func (d *directory) Write(ctx context.Context, path string, data []byte) error {
+	spooled, err := d.createIn(filepath.Dir(filepath.Join(d.root, path)), ".")
 	if err != nil {
 		return err
 	}
@@ -90,9 +108,9 @@ func (d directory) Write(ctx context.Context, path string, data []byte) error {
 	return d.Create(ctx, path, spooled)
 }
 
-func (d directory) Move(_ context.Context, from, to, _ string) error {
-	from, to = filepath.Join(string(d), from), filepath.Join(string(d), to)
-	if err := makeDir(filepath.Dir(to)); err != nil {
+func (d *directory) Move(_ context.Context, from, to, _ string) error {
+	from, to = filepath.Join(d.root, from), filepath.Join(d.root, to)
+	if err := d.makeDir(filepath.Dir(to)); err != nil {
 		return err
 	}
 	err := os.Rename(from, to)
@@ -105,18 +123,21 @@ func (d directory) Move(_ context.Context, from, to, _ string) error {
 	return syncDir(filepath.Dir(to)) // Even if another copy moved it, since that may have died before its sync.
 }
 
-func (d directory) Remove(_ context.Context, path string) error {
-	return os.RemoveAll(filepath.Join(string(d), path))
+func (d *directory) Remove(_ context.Context, path string) error {
+	return os.RemoveAll(filepath.Join(d.root, path))
 }
 
 // makeDir is os.MkdirAll, made durable: a manifest must not outlive the
 // directory of a file that it lists.
-func makeDir(path string) error {
+func (d *directory) makeDir(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err := d.checkRoot(); err != nil {
+		return err
+	}
 	parent := filepath.Dir(path)
-	if err := makeDir(parent); err != nil {
+	if err := d.makeDir(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {

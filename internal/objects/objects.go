@@ -61,9 +61,9 @@ func Discard(spooled *os.File) {
 }
 
 // Directory returns the Store of a directory, which need not exist yet.
-func Directory(path string) Store { return directory(path) }
+func Directory(path string) Store { return &directory{root: path} }
 
-// A RefusedError is an answer of S3 that trying again cannot change, such as a wrong key or a missing bucket.
+// A RefusedError needs a person, as a wrong key, a missing bucket or a directory that has gone does.
 type RefusedError struct{ error }
 
 func (e RefusedError) Unwrap() error { return e.error }

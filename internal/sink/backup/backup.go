@@ -168,7 +168,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		Cluster: cluster, Partition: w.slot.Partition, Partitions: w.session.Partition.Of,
 		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress,
 	}
-	if err := w.to.WriteSegment(ctx, w.slot, w.number, segment); err != nil {
+	if err := w.to.AppendSegment(ctx, w.slot, w.number, segment); err != nil {
 		return fmt.Errorf("create segment %d: %w", w.number, err)
 	}
 	w.cluster, w.timeline, w.number, w.reached, w.files = cluster, timeline, w.number+1, p.Checkpoint, nil

@@ -196,13 +196,17 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 // taken its number, whether that one's manifest is still staged or is in place.
 func (w *writer) decide(ctx context.Context, m Manifest) error {
 	slot := w.session.Slot()
-	if w.number > 1 {
-		// Writing on into a location that was deleted or set back would leave a gap.
-		if _, err := w.objects.Read(ctx, manifestPath(slot, w.number-1)); err != nil {
-			return fmt.Errorf("read the one before: %w", err)
-		}
+	var staged []string
+	for _, f := range slices.Concat(m.Files, m.Rewritten) {
+		staged = append(staged, f.Staged)
+	}
+	if err := cmp.Or(w.checkPrevious(ctx), objects.CheckPresent(ctx, w.objects, staged)); err != nil {
+		return err
 	}
 	if err := w.createJSON(ctx, stagedManifestPath(slot, w.number), m); err != nil {
+		return err
+	}
+	if err := w.checkPrevious(ctx); err != nil {
 		return err
 	}
 	_, err := w.objects.Read(ctx, manifestPath(slot, w.number))
@@ -210,6 +214,17 @@ func (w *writer) decide(ctx context.Context, m Manifest) error {
 		return nil
 	}
 	return cmp.Or(err, fs.ErrExist)
+}
+
+// checkPrevious fails if the location has been deleted, set back or unmounted. Writing on would leave a gap.
+func (w *writer) checkPrevious(ctx context.Context) error {
+	if w.number <= 1 {
+		return nil
+	}
+	if _, err := w.objects.Read(ctx, manifestPath(w.session.Slot(), w.number-1)); err != nil {
+		return fmt.Errorf("read the one before: %w", err)
+	}
+	return nil
 }
 
 // publish puts a committed manifest's files in place, and then the manifest. Several copies

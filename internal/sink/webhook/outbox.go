@@ -102,6 +102,13 @@ func (o outbox) decide(ctx context.Context, c commit) error {
 	if err := expect(c.Number - 1); err != nil { // An outbox that has been emptied or set back must be noticed too.
 		return err
 	}
+	var staged []string
+	for _, b := range c.Batches {
+		staged = append(staged, o.batches()+b.File)
+	}
+	if err := objects.CheckPresent(ctx, o.objects, staged); err != nil {
+		return err
+	}
 	if err := o.objects.Write(ctx, o.commits().Path(c.Number), data); err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func (d *Destination) Needs() sink.Needs {
 // Open implements sink.Destination.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
 	w := &writer{Destination: d, session: s, outbox: outbox{d.objects, s.Slot()}}
-	if !strings.HasPrefix(d.cfg.Outbox, "s3://") {
+	if !s.Returning && !strings.HasPrefix(d.cfg.Outbox, "s3://") {
 		if err := os.MkdirAll(d.cfg.Outbox, 0o700); err != nil { // Its files are not private themselves.
 			return nil, sink.Progress{}, sink.Fatal(fmt.Errorf("make the outbox: %w", err))
 		}
