@@ -130,6 +130,9 @@ func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, ackno
 	if p, err = r.losses.renumberIfUnknown(ctx, p); err != nil {
 		return p, err
 	}
+	if p, err = r.loads.noteLostRanges(ctx, p); err != nil {
+		return p, err
+	}
 	first := !r.owner.claimed
 	if first {
 		if err := cmp.Or(r.partitions.checkSnapshots(p), r.checkOrders(p)); err != nil {

@@ -46,6 +46,9 @@ func (ld *loads) begin(p Progress) Progress {
 func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit commitFunc) (_ Progress, err error) {
 	resend := ld.resends()
 	b, fills := w.(Backfiller)
+	if err := ld.checkResendable(p, fills); err != nil {
+		return p, err
+	}
 	if fills {
 		var unfilled int
 		for _, t := range ld.needs.Tables.Tables {

@@ -151,6 +151,7 @@ func (p Progress) Without(table string) Progress {
 	p.Empty = slices.DeleteFunc(slices.Clone(p.Empty), isTable)
 	p.Unloaded = slices.DeleteFunc(slices.Clone(p.Unloaded), isTable)
 	p.Unswept = slices.DeleteFunc(slices.Clone(p.Unswept), isTable)
+	p.Outlived = slices.DeleteFunc(slices.Clone(p.Outlived), isTable)
 	delete(p.Since, table)
 	for i, l := range loads {
 		l.Tables = slices.DeleteFunc(slices.Clone(l.Tables), isTable)

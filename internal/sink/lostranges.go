@@ -1,0 +1,49 @@
+package sink
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A recovery of ranges can take commits that a destination has had already. Once the sink has accepted that loss,
+// the store's rows are no longer known to be the destination's, however much later it looks at them.
+
+// noteLostRanges records in p that the sink is about to go on across such a loss.
+func (ld *loads) noteLostRanges(ctx context.Context, p Progress) (Progress, error) {
+	losses, err := ld.source.AcceptedLosses(ctx, p.Checkpoint, p.Checkpoint+1, ld.cfg.Keys)
+	if err != nil && !isBelowHorizon(err, p.Checkpoint) { // The feed will say so.
+		return p, Fatal(err)
+	}
+	if slices.ContainsFunc(losses, func(l client.Loss) bool { return l.From == 0 }) { // Only a loss of ranges has no beginning.
+		p.Outlived = slices.DeleteFunc(slices.Sorted(maps.Keys(p.Since)), func(table string) bool { return !p.hasRows(table) })
+	}
+	return p, nil
+}
+
+// checkResendable refuses to send such a table again to a ledger or a log, which take each row for the one that they last had.
+// Other destinations only put the store's row in the place of theirs.
+func (ld *loads) checkResendable(p Progress, fills bool) error {
+	if !ld.needs.EveryVersion && !ld.needs.Appends {
+		return nil
+	}
+	resends := func(p Progress, table string) (n int) {
+		for _, l := range p.Loads {
+			if l.Again && slices.Contains(l.Tables, table) {
+				n++
+			}
+		}
+		return n
+	}
+	for _, table := range p.Outlived {
+		if resends(p.adopt(ld.schema, fills, ld.resends()), table) > resends(p, table) {
+			return Fatal(fmt.Errorf("the table %s cannot be sent again, because this sink has accepted a loss of ranges: the store's rows may differ from "+
+				"those that the destination has recorded. No row has been changed. Start the sink without --resend and with its earlier tables file, and it goes on. "+
+				"To mend rows, restore the destination from a backup; to have other columns or the store's rows, start a sink with a new --name and destination", table))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package sink
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A lossyFeed has declared one loss, which the sink accepts.
+type lossyFeed struct {
+	*scriptedFeed
+	loss client.Loss
+}
+
+func (f lossyFeed) AcceptedLosses(_ context.Context, from, until client.Timestamp, _ client.Keys) ([]client.Loss, error) {
+	if max(from, f.loss.From) < min(until, f.loss.Until) {
+		return []client.Loss{f.loss}, nil
+	}
+	return nil, nil
+}
+
+type recordingMemory struct {
+	*memory
+	ledger, appends bool
+}
+
+func (m recordingMemory) Needs() Needs {
+	needs := m.memory.Needs()
+	needs.EveryVersion, needs.Appends = m.ledger, m.appends
+	return needs
+}
+
+func TestALedgerOrALogIsNotSentATableAgainAfterALossOfRanges(t *testing.T) {
+	for name, c := range map[string]struct {
+		ledger, appends, refused bool
+		lostFrom                 client.Timestamp
+	}{
+		"a ledger":              {ledger: true, refused: true},
+		"a log":                 {appends: true, refused: true},
+		"a mirror":              {},
+		"a log after a restore": {appends: true, lostFrom: first},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, m := &scriptedFeed{}, recordingMemory{&memory{fails: never}, c.ledger, c.appends}
+				life, kill := context.WithTimeout(t.Context(), 20*time.Second)
+				defer kill()
+				_ = run(life, f, f.read, m, testConfig())
+				if err := run(t.Context(), lossyFeed{f, client.Loss{From: c.lostFrom, Until: last}}, f.read, m, testConfig()); err != nil {
+					t.Fatal(err)
+				}
+				cfg := testConfig()
+				cfg.Resend = []string{"test"}
+				err := run(t.Context(), f, f.read, m, cfg)
+				if refused := err != nil; refused != c.refused || refused != slices.Equal(m.log, wholeScript()) || refused && !strings.Contains(err.Error(), "loss of ranges") {
+					t.Fatalf("the resend ended with %v, and left %v", err, m.log)
+				}
+				if err := run(t.Context(), f, f.read, m, testConfig()); err != nil || m.progress.Loading {
+					t.Errorf("without the order the sink ended with %v, at %+v", err, m.progress)
+				}
+			})
+		})
+	}
+}
