@@ -137,7 +137,7 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 			return nil, status.Error(codes.Aborted, "this cluster is a standby, whose promotion has not begun")
 		}
 		if err := s.oracle.Declare(ctx, oracle.Break{
-			Timeline: req.Timeline, Parent: &pb.Ancestor{ClusterId: r.Parent.Cluster}, Inherited: r.Parent.Timelines, LostFrom: timestamp.TS(r.At),
+			Timeline: req.Timeline, Parent: &pb.Ancestor{ClusterId: r.Parent.Cluster, BackupTs: r.Parent.Ts}, Inherited: r.Parent.Timelines, LostFrom: timestamp.TS(r.At),
 			Cause: causeOfLoss(r), HasSinks: r.Parent.Carried != nil,
 			Heritage: timeline.Lineage{Lineage: r.Parent.Lineage}.Heritage(timestamp.TS(r.Parent.Ts), timestamp.TS(r.At)),
 		}); err != nil {

@@ -201,7 +201,9 @@ type Ancestor struct {
 	// The next runs on copies of this one's directories, so its nodes' data may still name this one.
 	Copied bool `protobuf:"varint,2,opt,name=copied,proto3" json:"copied,omitempty"`
 	// The first timeline of the next.
-	NextTimeline  uint64 `protobuf:"fixed64,3,opt,name=next_timeline,json=nextTimeline,proto3" json:"next_timeline,omitempty"`
+	NextTimeline uint64 `protobuf:"fixed64,3,opt,name=next_timeline,json=nextTimeline,proto3" json:"next_timeline,omitempty"`
+	// The timestamp of the backup that the next was filled from, if it was. There, each of its rows seems to have been written then.
+	BackupTs      uint64 `protobuf:"varint,60,opt,name=backup_ts,json=backupTs,proto3" json:"backup_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *Ancestor) GetCopied() bool {
 func (x *Ancestor) GetNextTimeline() uint64 {
 	if x != nil {
 		return x.NextTimeline
+	}
+	return 0
+}
+
+func (x *Ancestor) GetBackupTs() uint64 {
+	if x != nil {
+		return x.BackupTs
 	}
 	return 0
 }
@@ -358,12 +367,13 @@ const file_lineage_proto_rawDesc = "" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1f\n" +
 	"\vs3_endpoint\x18\x03 \x01(\tR\n" +
 	"s3Endpoint\x12\x14\n" +
-	"\x05steps\x18\x04 \x01(\x04R\x05steps\"f\n" +
+	"\x05steps\x18\x04 \x01(\x04R\x05steps\"\x83\x01\n" +
 	"\bAncestor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x16\n" +
 	"\x06copied\x18\x02 \x01(\bR\x06copied\x12#\n" +
-	"\rnext_timeline\x18\x03 \x01(\x06R\fnextTimeline\"s\n" +
+	"\rnext_timeline\x18\x03 \x01(\x06R\fnextTimeline\x12\x1b\n" +
+	"\tbackup_ts\x18< \x01(\x04R\bbackupTs\"s\n" +
 	"\x04Loss\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +

@@ -149,7 +149,10 @@ func (s *Server) admit(ctx context.Context, r *request) error {
 	if r.shard.Of != 0 && r.shard != s.cfg.Shard {
 		return httpapi.Unavailable("this node now holds shard %d/%d", s.cfg.Shard.Index, s.cfg.Shard.Of)
 	}
-	return s.settle(ctx, r)
+	if err := s.settle(ctx, r); err != nil {
+		return err
+	}
+	return s.checkSweepable(r)
 }
 
 // settle checks r against the cluster.
@@ -223,6 +226,8 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 			_, _ = s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, &pb.Claim{Refused: true}, r.deletions)
 		}
 		return tooOld(r.From, horizon)
+	case !r.hasFrom && !r.snapshot && hold.LacksRows():
+		return snapshotUnfinished(hold)
 	}
 	if err := s.checkLosses(r); err != nil {
 		return err
@@ -238,10 +243,15 @@ func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, h
 	r.newConsumer = r.consumer != "" && (hold == nil || hold.Provisional)
 	at := timestamp.TS(hold.GetTs())
 	recorded := hold.GetOwner() != 0 && at >= horizon && (!hold.Provisional || at <= r.From)
+	claim := &pb.Claim{Owner: r.owner(), Resumes: !r.hasFrom}
+	if r.rolling && r.newConsumer && !r.sink && r.From > 0 {
+		claim.PartialThrough = uint64(r.From - 1) // A checkpoint at From itself is whole.
+		recorded = recorded && hold.LacksRows()
+	}
 	if r.consumer == "" || r.headOnly || r.forMerge || recorded {
 		return nil
 	}
-	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, &pb.Claim{Owner: r.owner(), Resumes: !r.hasFrom}, r.deletions)
+	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, claim, r.deletions)
 	if refused, _ := errors.AsType[*uplink.RefusedError](err); refused != nil && refused.Code == codes.FailedPrecondition {
 		return nameTaken(refused.Message)
 	}

@@ -77,8 +77,10 @@ func (f *feed) sendRolling(ctx context.Context) error {
 }
 
 // present returns how far the changes can catch up. The checkpoint at Until ends the feed, so that must follow every row.
+// So must the last one of a demoted cluster.
 func (s *rolling) present() timestamp.TS {
-	return min(s.Server.checkpoint(s.req.Keys), max(s.req.Until, 1)-1)
+	view, _ := s.cfg.Control.View()
+	return min(s.Server.checkpoint(s.req.Keys), max(s.req.Until, 1)-1, view.Lineage.Final()-1)
 }
 
 // announce tells the reader its position, before anything that the position promises is sent.

@@ -43,6 +43,9 @@ func (s *rolling) catchUp(ctx context.Context) error {
 	if s.at.since = s.at.until; timestamp.TS(f.checkpoint.Load()) == s.at.until {
 		return nil
 	}
+	if err := s.notePartial(ctx); err != nil {
+		return err
+	}
 	defer f.hold(maxQueuedBytes)()
 	until, order := f.req.Until, f.req.Order
 	f.req.Until, f.req.Order, f.detain = s.at.until, cursor.ByCommit, s.enqueue

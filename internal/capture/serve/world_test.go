@@ -49,6 +49,7 @@ type world struct {
 	stuckKeys   span.Span
 	horizon     timestamp.TS
 	timelines   timeline.Chain
+	lineage     timeline.Lineage
 	controlDown bool
 	unheard     bool // Control sends no notices, so the nodes keep the timelines that they have.
 	holds       map[string]timestamp.TS
@@ -183,7 +184,7 @@ func (w *world) View() (*uplink.View, <-chan struct{}) {
 	if !w.unheard {
 		w.timelines = w.timelines.Raise(0, w.tickLocked())
 	}
-	view := &uplink.View{ClusterID: w.id, Timelines: w.timelines, Secret: "known only to nodes"}
+	view := &uplink.View{ClusterID: w.id, Timelines: w.timelines, Lineage: w.lineage, Secret: "known only to nodes"}
 	for _, f := range w.fronts {
 		view.Captures = append(view.Captures, &pb.CaptureInfo{Address: f.addr})
 	}

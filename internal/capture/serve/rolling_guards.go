@@ -1,0 +1,57 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// These keep a reader from taking a part of a rolling snapshot for the whole.
+
+// checkSweepable refuses to go on with a snapshot that is older than a backup which the cluster was filled from. A sweep tells by a
+// key's commit timestamp whether its row has come with a change, and a backup does not keep those.
+func (s *Server) checkSweepable(r *request) error {
+	if !r.rolling {
+		return nil
+	}
+	at, err := r.resumePoint()
+	if err != nil || at.left.Empty() {
+		return err
+	}
+	view, _ := s.cfg.Control.View()
+	for _, a := range view.Lineage.GetAncestors() {
+		if backup := timestamp.TS(a.BackupTs); at.ts < backup {
+			e := httpapi.Errorf(http.StatusGone, httpapi.CodeResumeTooOld, "this rolling snapshot began at %s, and the cluster was made from a later backup, of %s, "+
+				"so it cannot tell which rows are still to come; begin a new snapshot, without from, in an empty copy", at.ts, backup)
+			e.Horizon = &backup
+			return e
+		}
+	}
+	return nil
+}
+
+// notePartial tells control of the partial checkpoints that a named consumer is about to get, and so before it can acknowledge one.
+// A sink never resumes by its name.
+func (s *rolling) notePartial(ctx context.Context) error {
+	r := &s.req
+	if r.consumer == "" || r.sink {
+		return nil
+	}
+	return s.askControl(ctx, func(ctx context.Context) error {
+		_, err := s.cfg.Control.StartConsumer(ctx, r.consumer, s.at.until, &pb.Claim{UnderWay: true, PartialThrough: uint64(s.at.until)}, r.deletions)
+		if errors.As(err, new(*timestamp.TooOldError)) || errors.As(err, new(*uplink.DeletionsError)) {
+			return nil // The name has been deleted, which does not end its feeds.
+		}
+		return err
+	})
+}
+
+func snapshotUnfinished(h *pb.Hold) *httpapi.Error {
+	return httpapi.Conflict("consumer %q began a rolling snapshot, and has acknowledged no checkpoint after its last row, so changes alone would leave rows missing. "+
+		"Resume it from its saved position, or ask for a rolling snapshot again. If it needs no more rows, give from=%d", h.Name, h.Ts)
+}

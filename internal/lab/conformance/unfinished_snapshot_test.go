@@ -1,0 +1,52 @@
+package conformance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func TestANameAloneDoesNotResumeARollingSnapshot(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	feed := must(client.New(client.Config{Addresses: s.CaptureAddrs(), GiveUpAfter: time.Minute}))
+	defer feed.Close()
+	byName := func() reply { return s.call(s.capture, "GET /v1/feed?consumer=mirror&until=%d", s.now()) }
+	s.commit("load/1", "booked", "load/2", "booked")
+
+	first := must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Rolling: true}))
+	var at *pb.FeedResume
+	for at == nil {
+		if b := must(first.Next(s.context())); b.Progress != nil {
+			at = pb.ParseResume(b.Progress.Resume)
+		}
+	}
+	first.Close()
+	byName().names(409, "rolling snapshot")
+
+	// This is where a longer snapshot would be after a turn that has swept nothing.
+	s.commit("load/1", "delivered")
+	at.Until, at.Next = uint64(s.now()), nil
+	second := must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Rolling: true, From: new(first.From()), SnapshotResume: at.Text()}))
+	defer second.Close()
+	for partial := 0; ; {
+		c := must(second.Next(s.context())).Checkpoint
+		if c == nil {
+			continue
+		}
+		s.must(feed.Ack(t.Context(), "mirror", c.TS))
+		if !c.Partial {
+			if partial == 0 {
+				t.Fatal("no checkpoint was partial")
+			}
+			break
+		}
+		partial++
+		byName().names(409, "rolling snapshot")
+		must(feed.Read(t.Context(), client.Options{Consumer: "mirror", From: &c.TS})).Close()
+		must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Rolling: true, Until: &c.TS})).Close()
+	}
+	must(feed.Read(t.Context(), client.Options{Consumer: "mirror"})).Close()
+}

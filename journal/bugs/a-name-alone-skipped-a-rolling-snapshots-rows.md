@@ -1,0 +1,12 @@
+# A name alone skipped a rolling snapshot's rows
+
+**Found by** a review of the promises.
+
+**Symptom.** A consumer that had acknowledged a partial checkpoint, and came back with only its name, got changes and never the missing rows.
+
+**Cause.** A hold had a timestamp, and nothing to say that the checkpoint there was partial.
+
+**Fix.** Before a named feed sends partial checkpoints, control records how far they go. A name alone is refused until it has acknowledged a later one. That costs one write to control for each turn of five seconds.
+A flag that the end of the snapshot clears was considered. But a node finishes before its reader does, and a late call could set or clear it wrongly. A number that only rises has neither fault.
+
+**Test.** `TestANameAloneDoesNotResumeARollingSnapshot`.
