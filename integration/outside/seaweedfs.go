@@ -20,6 +20,7 @@ const s3Key, s3Secret, s3Region = "tester", "testers-secret", "us-east-1"
 type SeaweedFS struct {
 	*server
 	Addr, Bucket string
+	ports        map[string]string // By flag.
 }
 
 // StartSeaweedFS runs it for the length of the test, on loopback and without telemetry.
@@ -27,14 +28,14 @@ func StartSeaweedFS(t testing.TB) *SeaweedFS { return startSeaweedFS(t, "0") }
 
 func startSeaweedFS(t testing.TB, catalogPort string) *SeaweedFS {
 	addr, port := address(t)
-	s := &SeaweedFS{server: newServer(t), Addr: addr, Bucket: "vault"}
+	s := &SeaweedFS{server: newServer(t), Addr: addr, Bucket: "vault", ports: map[string]string{}}
 	args := []string{
 		"server", "-dir=" + s.dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=32",
 		"-s3", "-s3.port=" + port, "-s3.port.iceberg=" + catalogPort, "-s3.localSocket=" + filepath.Join(s.dir, "s3.sock"), "-filer.localSocket=" + filepath.Join(s.dir, "filer.sock"),
 	}
 	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
-		_, port := address(t)
-		args = append(args, "-"+flag+"="+port)
+		_, s.ports[flag] = address(t)
+		args = append(args, "-"+flag+"="+s.ports[flag])
 	}
 	s.command = func() *exec.Cmd {
 		cmd := exec.Command(Fetched("seaweedfs", "bin", "weed"), args...)
@@ -50,6 +51,19 @@ func startSeaweedFS(t testing.TB, catalogPort string) *SeaweedFS {
 	}
 	s.Start()
 	return s
+}
+
+// Shell runs a command in "weed shell".
+func (s *SeaweedFS) Shell(t testing.TB, command string) {
+	t.Helper()
+	at := func(role string) string {
+		return "-" + role + "=127.0.0.1:" + s.ports[role+".port"] + "." + s.ports[role+".port.grpc"]
+	}
+	cmd := exec.CommandContext(t.Context(), Fetched("seaweedfs", "bin", "weed"), "shell", at("master"), at("filer"))
+	cmd.Dir, cmd.Env, cmd.Stdin = s.dir, append(os.Environ(), "TMPDIR="+s.dir), strings.NewReader(command+"\n")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, out)
+	}
 }
 
 // Env returns the variables that give a client its credentials.

@@ -24,10 +24,18 @@ import (
 	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/rangefeed/rangefeed/internal/objects"
+	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/parquet"
 )
 
-const catalogTimeout = time.Minute
+const (
+	catalogTimeout = time.Minute
+	// paddingBytes of white space follow the JSON of each request. SeaweedFS abandons its work halfway when a client hangs up,
+	// which can spoil a namespace for good. But it watches for that only once it has read a whole body, and it stops reading after the JSON.
+	paddingBytes = 8 << 10
+	// A namespace that is still half made after so many tries, a second apart, is not being made by another partition.
+	maxHalfMadeTries = 10
+)
 
 // A catalog is one namespace of an Iceberg REST catalog. It is safe for concurrent use.
 //
@@ -43,21 +51,6 @@ type catalog struct {
 
 // An object is a part of a request's JSON.
 type object = map[string]any
-
-// A catalogError is an answer other than a success.
-type catalogError struct {
-	status int
-	text   string
-}
-
-func (e *catalogError) Error() string { return e.text }
-
-func hasStatus(err error, statuses ...int) bool {
-	answer, ok := errors.AsType[*catalogError](err)
-	return ok && slices.Contains(statuses, answer.status)
-}
-
-func isConflict(err error) bool { return hasStatus(err, http.StatusConflict) }
 
 // connect logs in and asks for the catalog's settings.
 func connect(ctx context.Context, cfg Config, keys *credentials.Credentials) (*catalog, error) {
@@ -94,6 +87,7 @@ func (c *catalog) call(ctx context.Context, address string, request object, answ
 		if body, err = json.Marshal(request); err != nil {
 			return err
 		}
+		body = append(body, strings.Repeat(" ", paddingBytes)...)
 	}
 	r, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
@@ -168,16 +162,30 @@ func (c *catalog) place() string {
 	return u.String() + " " + c.cfg.Warehouse
 }
 
+func (c *catalog) ensureNamespace(ctx context.Context) (err error) {
+	for range maxHalfMadeTries {
+		if err = c.call(ctx, c.base+"/namespaces/"+c.namespace, nil, &object{}); hasStatus(err, http.StatusNotFound) {
+			err = c.call(ctx, c.base+"/namespaces", object{"namespace": strings.Split(c.cfg.Namespace, ".")}, &object{})
+		}
+		if !isHalfMade(err) {
+			return err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return sink.Fatal(fmt.Errorf("%w; SeaweedFS has left the namespace half made, and its catalog can neither finish nor drop it, "+
+		"so run fs.rm /buckets/%s/%s in weed shell, or choose another --namespace", err, c.cfg.Prefix, c.cfg.Namespace))
+}
+
 // ensure loads a table, and first creates it and the namespace if need be.
 func (c *catalog) ensure(ctx context.Context, name string, fields []parquet.Field, owner string) (*loaded, error) {
 	if t, err := c.load(ctx, name); t != nil || err != nil {
 		return t, err
 	}
-	err := c.call(ctx, c.base+"/namespaces/"+c.namespace, nil, &object{})
-	if hasStatus(err, http.StatusNotFound) {
-		err = c.call(ctx, c.base+"/namespaces", object{"namespace": strings.Split(c.cfg.Namespace, ".")}, &object{})
-	}
-	if err != nil && !isConflict(err) {
+	if err := c.ensureNamespace(ctx); err != nil && !isConflict(err) {
 		return nil, err
 	}
 	fields = slices.Clone(fields)
@@ -185,7 +193,7 @@ func (c *catalog) ensure(ctx context.Context, name string, fields []parquet.Fiel
 		fields[i].ID = i + 1
 	}
 	properties := object{"format-version": "2", ownerProperty: owner}
-	err = c.call(ctx, c.tables(), object{"name": name, "schema": schemaOf(0, fields), "properties": properties}, &object{})
+	err := c.call(ctx, c.tables(), object{"name": name, "schema": schemaOf(0, fields), "properties": properties}, &object{})
 	if err != nil && !isConflict(err) {
 		return nil, err
 	}

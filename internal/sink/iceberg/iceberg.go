@@ -176,11 +176,3 @@ func (w *writer) checkEdit(t *table) error {
 	assignIDs(fields, w.last.Columns[t.Name], t.found)
 	return t.found.Metadata.checkTagsKeepColumns(t.table, fields)
 }
-
-// judge makes a refusal fatal unless the catalog has worked, since a flag is then probably wrong.
-func (d *Destination) judge(err error) error {
-	if !d.worked.Load() && hasStatus(err, http.StatusOK, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed) {
-		return sink.Fatal(err)
-	}
-	return err
-}
