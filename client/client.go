@@ -336,6 +336,16 @@ func (c *Client) suspect(address string) bool {
 	return !c.failedAt[address].IsZero()
 }
 
+// noteFailure has later calls prefer other nodes.
+func (c *Client) noteFailure(node *nodeError) {
+	c.mu.Lock()
+	c.failedAt[node.address] = time.Now()
+	c.mu.Unlock()
+	if errors.Is(node.err, errSilent) {
+		c.redial(node.address)
+	}
+}
+
 // A retrier paces the tries of one call or Reader.
 type retrier struct {
 	client  *Client
@@ -361,12 +371,7 @@ func (r *retrier) failed(ctx context.Context, err error) error {
 	}
 	c, now := r.client, time.Now()
 	r.last = err
-	c.mu.Lock()
-	c.failedAt[node.address] = now
-	c.mu.Unlock()
-	if errors.Is(node.err, errSilent) {
-		c.redial(node.address)
-	}
+	c.noteFailure(node)
 	if r.failing.IsZero() {
 		r.failing, r.warned = now, now
 		c.cfg.Log.Warn("capture node failed; trying again", "node", node.address, "error", node.err)

@@ -150,6 +150,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [hunts](hunts.md): what independent testers have found in each part, and their leads.
 - [review-of-the-fault-model](review-of-the-fault-model.md): a model's review of what no program could detect, and of the tests that changed with it.
 - [rare-test-failures](rare-test-failures.md): five ways to provoke them, two faults of the product, and what is left.
+- [ids-after-a-disaster](ids-after-a-disaster.md): how backups and the log keep ids, and what is refused when some are lost.
 - [what-a-new-cluster-knows](what-a-new-cluster-knows.md): what a switchover carries, and what a restore marks as unknown.
 - [test-tiers](test-tiers.md): the quick tier, the order of CI, and expected failures that name their symptom.
 - [writing-each-thing-once](writing-each-thing-once.md): one route cache, hedger, frame parser, memory account and throttle, and why lines rose.

@@ -9,7 +9,13 @@ import (
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
+
+	"github.com/rangefeed/rangefeed/internal/sequence"
 )
+
+// A ForgottenError from [Txn.Once] says that a restore or a recovery keeps the cluster from telling whether the request
+// has been applied. If its Commit is zero and you know that the request is new, you may go on with the transaction.
+type ForgottenError = sequence.ForgottenError
 
 // Once keeps a transaction from being applied twice. Give it a key that names the request and is used for nothing else.
 // If a transaction with that key has committed, Once returns its commit timestamp, and this one should be abandoned.
@@ -48,7 +54,8 @@ func (t *Txn) Once(ctx context.Context, key []byte) (Timestamp, error) {
 func firstCommit(courier *courier, key []byte) (Timestamp, error) {
 	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
 		return tikvrpc.NewRequest(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
-			StartVersion: 1, MinCommitTs: 2, PrimaryLock: key, Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_CheckNotExists, Key: key}}})
+			StartVersion: sequence.ProbeStart, MinCommitTs: sequence.ProbeStart + 1,
+			PrimaryLock: key, Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_CheckNotExists, Key: key}}})
 	})
 	if err != nil {
 		return 0, err
@@ -59,6 +66,9 @@ func firstCommit(courier *courier, key []byte) (Timestamp, error) {
 		return 0, nil
 	case refusals[0].Conflict.GetConflictCommitTs() != 0:
 		return Timestamp(refusals[0].Conflict.ConflictCommitTs), nil
+	}
+	if forgotten := sequence.ParseForgotten(refusals[0].Abort); forgotten != nil {
+		return 0, forgotten
 	}
 	return 0, tikverr.ExtractKeyErr(refusals[0])
 }

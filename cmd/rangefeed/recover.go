@@ -16,7 +16,8 @@ func init() {
 			Use:   "recover",
 			Short: "Go on after losing a quorum of a range's disks, or of control's",
 			Long: `Each of these shows its plan and what may be lost, and acts only with --confirm.
-Each declares a loss, which every feed, sink and audit that it could touch must accept.`,
+A recovery of ranges or of control declares a loss, which every feed, sink and audit that
+it could touch must accept.`,
 			Example: `  rangefeed recover ranges
   rangefeed recover control`,
 		}

@@ -111,13 +111,15 @@ func (s *site) payOnce(id string) (earlier kv.Timestamp) {
 func anID(s *site) func(*site, bool) {
 	s.payOnce("request")
 	committed := s.payOnce("request")
-	return func(next *site, lossless bool) {
-		if !lossless { // The ids are part of the declared loss.
-			next.awaitStatus("a declared loss", func(status *client.ClusterStatus) bool { return len(status.Losses) > 0 })
-		} else if got := next.payOnce("request"); got != committed || got == 0 {
-			s.t.Errorf("the request had committed at %d, and its repeat is told %d", committed, got)
-		} else if next.payOnce("before the backup") == 0 || next.payOnce("another") != 0 {
-			s.t.Error("an id from before the backup is forgotten, or a new one is taken for a repeat")
+	early := s.payOnce("before the backup")
+	return func(next *site, _ bool) {
+		for id, want := range map[string]kv.Timestamp{"request": committed, "before the backup": early} {
+			if got := next.payOnce(id); got != want || got == 0 {
+				s.t.Errorf("%q had committed at %d, and its repeat is told %d", id, want, got)
+			}
+		}
+		if next.payOnce("another") != 0 {
+			s.t.Error("a new id is taken for a repeat")
 		}
 	}
 }
@@ -142,6 +144,7 @@ func TestANewClusterHasEachFactOrKnowsThatItIsMissing(t *testing.T) {
 				p.documented("standby")
 				p.standby.awaitReached(p.primary.now())
 			}
+			awaitLoggedIDs(t, p.dir, p.primary.now())
 			switch procedure {
 			case "switchover":
 				p.documented("demote --to").succeeds()

@@ -35,7 +35,7 @@ func backupOf(t *testing.T, ts timestamp.TS, values map[string]string) (dir stri
 	}
 	rows, err := location.WriteRows(ctx, ts, span.Span{}, &file)
 	must(t, err)
-	_, err = location.Complete(ctx, origin, []*pb.ArchiveRows{rows})
+	_, err = location.Complete(ctx, origin, []*pb.ArchiveRows{rows}, nil)
 	must(t, err)
 	return dir
 }

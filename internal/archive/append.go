@@ -15,6 +15,9 @@ func (a *Archive) AppendSegment(ctx context.Context, slot Slot, number uint64, s
 	for _, c := range segment.Changes {
 		files = append(files, c.File.Path)
 	}
+	for _, f := range filesOfIDs(segment.Ids) {
+		files = append(files, f.Path)
+	}
 	if err := a.checkFollows(ctx, slot, number, files); err != nil {
 		return err
 	}

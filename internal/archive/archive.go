@@ -3,12 +3,12 @@
 //	cluster                         the one cluster that the location belongs to
 //	ends/NAME.PARTITION.OF/TS       that partition of a log has reached timestamp TS
 //	full/TS/begun                   a backup at timestamp TS has begun
-//	full/TS/data/XX/RANDOM          the rows of one span
+//	full/TS/data/XX/RANDOM          the rows of one span, or some transactions' ids
 //	full/TS/progress/RANDOM         some spans that are done, while the backup is unfinished
 //	full/TS/index/RANDOM            a page of the manifest
 //	full/TS/manifest                written last, and makes the backup complete
 //	log/NAME.PARTITION/GROUP/N      the Nth segment of one partition of a log
-//	log/NAME.PARTITION/GROUP/N-RANDOM   some of that segment's changes
+//	log/NAME.PARTITION/GROUP/N-RANDOM   some of that segment's changes or ids
 //	standby/CLUSTER/TS              how far a standby had come at its timestamp TS
 //	standby/CLUSTER/forgotten       what is left of a standby whose notes were removed
 //	handover/N                      the Nth step in passing the right to write to a standby

@@ -70,7 +70,7 @@ func (r *rig) rows(ts timestamp.TS, start, end string) *pb.ArchiveRows {
 }
 
 func (r *rig) backUp(ts timestamp.TS) {
-	_, err := r.Complete(r.Context(), r.begin(ts), []*pb.ArchiveRows{r.rows(ts, "m", ""), r.rows(ts, "", "m")})
+	_, err := r.Complete(r.Context(), r.begin(ts), []*pb.ArchiveRows{r.rows(ts, "m", ""), r.rows(ts, "", "m")}, nil)
 	must(r, err)
 }
 
@@ -245,14 +245,14 @@ func TestAManifestNeedsSpansThatTileAndFilesThatExist(t *testing.T) {
 	low, high, wide, lost := r.rows(10, "", "m"), r.rows(10, "m", ""), r.rows(10, "c", ""), r.rows(10, "m", "")
 	must(t, os.Remove(filepath.Join(r.dir, lost.File.Path)))
 	for _, spans := range [][]*pb.ArchiveRows{{}, {low}, {high}, {low, wide}, {low, high, high}, {low, lost}} {
-		if _, err := r.Complete(t.Context(), origin, spans); err == nil {
+		if _, err := r.Complete(t.Context(), origin, spans, nil); err == nil {
 			t.Fatalf("a manifest was written for %v", spans)
 		}
 	}
 	r.wantRestore(10, "no complete backup")
 	done, err := r.Progress(t.Context(), 10)
 	must(t, err)
-	_, err = r.Complete(t.Context(), origin, done)
+	_, err = r.Complete(t.Context(), origin, done, nil)
 	must(t, err)
 	r.wantRestore(10, "10 [1 m1] [] 10")
 	if paths := r.paths(); len(paths) != 6 {

@@ -84,13 +84,21 @@ func (c *checker) addBackup(ctx context.Context, b Backup) error {
 			c.reads = append(c.reads, dataRead{s.Sum.GetRawBytes(), func(ctx context.Context) (change.Block, error) { return c.ReadRows(ctx, s) }})
 		}
 	}
+	c.addIDs(b.Manifest.GetIds())
 	return err
+}
+
+func (c *checker) addIDs(ids *IDs) {
+	for _, f := range ids.GetFiles() {
+		c.reads = append(c.reads, dataRead{f.GetSum().GetRawBytes(), func(ctx context.Context) (change.Block, error) { return c.ReadIDs(ctx, f) }})
+	}
 }
 
 func (c *checker) addLog(l *Log) {
 	c.problems = append(c.problems, l.Damage...)
 	for _, partition := range slices.Sorted(maps.Keys(l.segments)) {
 		for _, s := range l.segments[partition] {
+			c.addIDs(s.Ids)
 			for _, f := range s.Changes {
 				c.reads = append(c.reads, dataRead{f.Sum.GetRawBytes(), func(ctx context.Context) (change.Block, error) { return c.ReadChanges(ctx, f) }})
 			}

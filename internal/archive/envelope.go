@@ -44,8 +44,6 @@ func kindOf(m proto.Message) byte {
 		return 'N'
 	case *pb.ArchiveHandover:
 		return 'H'
-	case *pb.ArchiveIDs:
-		return 'T'
 	}
 	panic(fmt.Sprintf("archive: %T is not a kind of file", m))
 }

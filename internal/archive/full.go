@@ -215,9 +215,9 @@ func checkTiling(spans []*pb.ArchiveRows) error {
 
 // Complete writes a backup's manifest, if the spans tile all keys and their files are there. It then
 // removes the files that are not needed. If another command has completed the backup, it returns that one's manifest.
-func (a *Archive) Complete(ctx context.Context, origin *pb.ArchiveOrigin, spans []*pb.ArchiveRows) (*pb.ArchiveManifest, error) {
+func (a *Archive) Complete(ctx context.Context, origin *pb.ArchiveOrigin, spans []*pb.ArchiveRows, ids *IDs) (*pb.ArchiveManifest, error) {
 	dir, m := backupDir(timestamp.TS(origin.Ts)), &pb.ArchiveManifest{}
-	failure := a.writeManifest(ctx, origin, spans)
+	failure := a.writeManifest(ctx, origin, spans, ids)
 	if err := a.read(ctx, dir+"manifest", m); err != nil {
 		return nil, cmp.Or(failure, err)
 	}
@@ -225,16 +225,16 @@ func (a *Archive) Complete(ctx context.Context, origin *pb.ArchiveOrigin, spans 
 	if err != nil {
 		return nil, err
 	}
-	return m, a.sweepBackup(ctx, dir, slices.Concat(m.Pages, filesOf(spans)))
+	return m, a.sweepBackup(ctx, dir, slices.Concat(m.Pages, filesOf(spans), filesOfIDs(m.Ids)))
 }
 
-func (a *Archive) writeManifest(ctx context.Context, origin *pb.ArchiveOrigin, spans []*pb.ArchiveRows) (err error) {
+func (a *Archive) writeManifest(ctx context.Context, origin *pb.ArchiveOrigin, spans []*pb.ArchiveRows, ids *IDs) (err error) {
 	sortSpans(spans)
 	files := filesOf(spans)
-	if err := cmp.Or(checkTiling(spans), a.checkPresent(ctx, files)); err != nil {
+	if err := cmp.Or(checkTiling(spans), a.checkPresent(ctx, slices.Concat(files, filesOfIDs(ids)))); err != nil {
 		return err
 	}
-	dir, m := backupDir(timestamp.TS(origin.Ts)), &pb.ArchiveManifest{Origin: origin, Sum: &pb.ArchiveSum{}, Files: uint64(len(files))}
+	dir, m := backupDir(timestamp.TS(origin.Ts)), &pb.ArchiveManifest{Origin: origin, Sum: &pb.ArchiveSum{}, Files: uint64(len(files)), Ids: ids}
 	for _, s := range spans {
 		m.Sum.Add(s.Sum)
 		m.Bytes += s.File.GetBytes()

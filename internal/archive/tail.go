@@ -22,6 +22,8 @@ type Stretch struct {
 	// Files have each change exactly once.
 	Files     []LogFile
 	Timelines []*pb.LogTimeline
+	// IDs are those of the stretch's segments, by their start. They may begin before it, and end after it.
+	IDs []*IDs
 	// Obstacle may say of an empty stretch why the log cannot be followed, although it seems to go on.
 	Obstacle error
 }
@@ -78,7 +80,7 @@ func (t *Tail) Next(ctx context.Context, until timestamp.TS) (Stretch, error) {
 		}
 	}
 	if s.Until, s.Files = c.cover(t.reached, until); s.Until > s.From {
-		t.reached, s.Timelines = s.Until, c.timelines()
+		t.reached, s.Timelines, s.IDs = s.Until, c.timelines(), c.ids()
 	} else if s.Until < until {
 		s.Obstacle = t.obstacle(c)
 	}

@@ -69,6 +69,8 @@ type Keys struct {
 	// Kept has Sum and Scan read what the stores still have below the horizon, and not refuse.
 	// That is every change only above timeline.Chain.Spare, so it must not be given out as an audit.
 	Kept bool
+	// IDs has Scan read transactions' ids in place of changes.
+	IDs bool
 }
 
 // New returns a Client, which dials stores as it needs them.

@@ -52,6 +52,9 @@ func (c *Client) scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 	if keys.Kept {
 		kind = pb.HistoryRequest_KIND_KEPT_CHANGES
 	}
+	if keys.IDs {
+		kind = pb.HistoryRequest_KIND_IDS
+	}
 	return c.read(ctx, query{kind: kind, partition: keys.Partition, from: from, until: until}, keys.Set, storesAtOnce,
 		func(resp *pb.HistoryResponse) error {
 			if len(resp.GetChanges()) == 0 {

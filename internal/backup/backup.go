@@ -54,13 +54,19 @@ func (c *Cluster) Take(ctx context.Context, to *archive.Archive, o Options) (m *
 		return nil, err
 	}
 	c.log.Info("all rows are written; completing the backup")
+	var ids *archive.IDs
+	if c.latest.Load().Carries {
+		if ids, err = c.exportIDs(ctx, &pb.ExportRequest{Location: to.Location(), Ts: b.origin.Ts, BytesPerSecond: o.BytesPerSecond}); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.await(ctx, func(now *pb.ArchiveOrigin) error {
 		return checkDurable(b.origin, now.Timelines, c.latest.Load().Lineage)
 	}); err != nil {
 		return nil, err
 	}
 	err = c.useLocation(ctx, func() (err error) {
-		m, err = to.Complete(ctx, b.origin, b.done)
+		m, err = to.Complete(ctx, b.origin, b.done, ids)
 		return err
 	})
 	return m, err

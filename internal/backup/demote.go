@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/archive"
@@ -125,7 +126,7 @@ func (c *Cluster) beginDemotion(ctx context.Context, to *archive.Archive) (*pb.D
 // completeDemotion records the demotion in the location, once the log has every commit.
 func (c *Cluster) completeDemotion(ctx context.Context, to *archive.Archive, final timestamp.TS) error {
 	c.log.Info("passing on the transactions' ids")
-	ids, err := c.exportIDs(ctx, to, final)
+	ids, err := c.exportIDs(ctx, &pb.ExportRequest{Location: to.Location(), Ts: uint64(final), BytesPerSecond: math.MaxUint32, OfDemotion: true})
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,17 @@ const (
 // A logObstacle is a fault of the location that keeps a standby from going on.
 type logObstacle struct{ error }
 
+// outlast repeats an attempt while it meets a logObstacle that may pass. Any other failure is a refusal.
+func (c *Cluster) outlast(ctx context.Context, attempt func() error) error {
+	return c.retry(ctx, func() error {
+		err := attempt()
+		if obstacle, ok := errors.AsType[logObstacle](err); err == nil || ok && !archive.IsFinal(obstacle.error) && !isRefusal(obstacle.error) {
+			return obstacle.error
+		}
+		return refusal{err}
+	})
+}
+
 // follow loads the log as it grows. It waits for a person to mend an obstacle, and shows that in status meanwhile.
 func (s *standby) follow(ctx context.Context) error {
 	for {

@@ -45,13 +45,16 @@ func (c *Cluster) Promote(ctx context.Context, o PromoteOptions) (*Promoted, err
 	if !record.Sealed {
 		err = s.takeOver(ctx, o)
 	}
+	lost := &pb.Period{}
 	if err == nil && s.record.Unfinished() && !s.record.Standby.Lossless {
-		err = s.completeSealed(ctx)
+		if err = s.completeSealed(ctx); err == nil {
+			lost, err = s.completeIDs(ctx, o.Offline)
+		}
 	}
 	for err == nil && s.record.Unfinished() { // What is proven stays so in a later timeline.
 		var now *pb.SurveyResponse
 		if now, err = c.survey(ctx); err == nil {
-			s.record, err = askControl(ctx, c, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: c.id(), Timeline: timeline.Chain(now.Origin.Timelines).Current()})
+			s.record, err = askControl(ctx, c, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: c.id(), Timeline: timeline.Chain(now.Origin.Timelines).Current(), LostIds: lost})
 		}
 	}
 	if err != nil {
@@ -117,15 +120,9 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 	return s.seal(ctx, demotion)
 }
 
-// loadRest is load, up to the end of the log. It waits out the failures of the location that may pass.
+// loadRest is load, up to the end of the log.
 func (s *standby) loadRest(ctx context.Context, until timestamp.TS) error {
-	return s.retry(ctx, func() error {
-		err := s.load(ctx, until, false)
-		if obstacle, ok := errors.AsType[logObstacle](err); err == nil || ok && !archive.IsFinal(obstacle.error) {
-			return obstacle.error
-		}
-		return refusal{err}
-	})
+	return s.outlast(ctx, func() error { return s.load(ctx, until, false) })
 }
 
 // seal stops the standby from following the log any further. Its demotion is nil if the promotion is forced.
@@ -157,4 +154,16 @@ func (s *standby) completeSealed(ctx context.Context) error {
 	}
 	s.log.Info("counting the last changes again")
 	return s.prove(ctx, true)
+}
+
+// completeIDs loads the last ids of a forced promotion if it can, and returns which are lost.
+func (s *standby) completeIDs(ctx context.Context, offline bool) (*pb.Period, error) {
+	if !offline {
+		if err := s.outlast(ctx, func() error { return s.followIDs(ctx) }); errors.As(err, new(logObstacle)) {
+			s.log.Warn("the last transactions' ids are given up", "because", err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return s.lostIDs(ctx, s.record.Standby.Ids, timestamp.TS(s.record.At))
 }

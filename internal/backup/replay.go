@@ -182,11 +182,11 @@ func (r *restore) send(ctx context.Context, b batch) error {
 		if len(changes) == 0 {
 			return p.span.End, nil
 		}
-		load := store.Load
+		load, req := store.Load, &pb.LoadRequest{Target: target, Start: p.span.Start, End: p.span.End, Changes: changes}
 		if b.ofIDs {
-			load = store.LoadIDs
+			load, req.Backup = store.LoadIDs, r.backup
 		}
-		resp, err := load(ctx, &pb.LoadRequest{Target: target, Start: p.span.Start, End: p.span.End, Changes: changes})
+		resp, err := load(ctx, req)
 		if err == nil && b.meter != nil && bytes.Equal(resp.End, p.span.End) {
 			b.meter.Add(uint64(len(changes)))
 		}

@@ -76,6 +76,13 @@ func (c *Cluster) awaitServing(ctx context.Context) (serving client.Restore, err
 		serving = client.Restore{ClusterID: c.id(), Lineage: status.Lineage}
 		return nil
 	})
+	if err != nil {
+		return serving, err
+	}
+	lost, err := c.LostIDs(ctx)
+	if lost != nil {
+		c.log.Warn("the cluster lacks some transactions' ids, and refuses requests that may repeat those: see `rangefeed recover ids`", "up_to", archive.Moment(timestamp.TS(lost.Until)))
+	}
 	return serving, err
 }
 
@@ -100,14 +107,16 @@ func (r *restore) loadBase(ctx context.Context, resumed bool) error {
 
 type restore struct {
 	*Cluster
-	from    *archive.Archive
-	meter   *Meter
-	plan    *archive.Plan
-	record  *pb.RestoreRecord
-	changes *pb.ArchiveSum // What the log has between the backup and plan.At.
+	from   *archive.Archive
+	meter  *Meter
+	plan   *archive.Plan
+	record *pb.RestoreRecord
+	// These are the record's parent and its backup, which never change.
+	parent, backup uint64
+	changes        *pb.ArchiveSum // What the log has between the backup and plan.At.
 }
 
-func (r *restore) base() timestamp.TS { return timestamp.TS(r.plan.Manifest.Origin.Ts) }
+func (r *restore) base() timestamp.TS { return timestamp.TS(r.backup) }
 
 // explain says in which state a failure has left the cluster. If a second command has opened it, the failure is only a result of that.
 func (r *restore) explain(ctx context.Context, failure error) error {
@@ -149,6 +158,7 @@ func (r *restore) begin(ctx context.Context, o RestoreOptions) (err error) {
 	r.record, err = askControl(ctx, r.Cluster, pb.BackupsClient.BeginRestore,
 		&pb.RestoreRecord{Cluster: r.id(), Parent: r.plan.Parent, At: uint64(r.plan.At), Plan: xxhash.Sum64(files), Standby: o.standby})
 	if err == nil {
+		r.parent, r.backup = r.record.Parent.Cluster, r.record.Parent.Ts
 		r.log.Info("restoring", "backup", archive.Moment(r.base()), "to", archive.Moment(r.plan.At))
 	}
 	return err
@@ -199,7 +209,7 @@ func (c *Cluster) awaitDurable(ctx context.Context, origin *pb.ArchiveOrigin) er
 	return c.await(ctx, func(now *pb.ArchiveOrigin) error { return checkDurable(origin, now.Timelines, c.latest.Load().Lineage) })
 }
 
-// proveAndFinish has the stores count every version that they hold. It leaves the restore
+// proveAndFinish has the stores count every version that they hold, and gives them the ids. It leaves the restore
 // unfinished if a timeline has begun meanwhile, since they may then have lost what they had counted.
 func (r *restore) proveAndFinish(ctx context.Context) error {
 	now, err := r.survey(ctx)
@@ -214,10 +224,23 @@ func (r *restore) proveAndFinish(ctx context.Context) error {
 		return cmp.Or(r.noteReplayed(ctx, 0), fmt.Errorf("after the backup the stores hold %s, and the log has %s: %s",
 			held.Describe("changes"), r.changes.Describe("changes"), mismatchAdvice))
 	}
+	var loaded *pb.LoadedIDs
+	if err := r.outlast(ctx, func() (err error) {
+		if loaded, err = r.loadBackupsIDs(ctx); err != nil {
+			return err
+		}
+		return r.loadLogsIDs(ctx, loaded, r.plan.At)
+	}); err != nil {
+		return err
+	}
+	lost, err := r.lostIDs(ctx, loaded, r.plan.At)
+	if err != nil {
+		return err
+	}
 	// Once the count is settled, control refuses any disk that lacks what was loaded.
 	if err := r.awaitDurable(ctx, now.Origin); err != nil && !isRefusal(err) {
 		return err
 	}
-	r.record, err = askControl(ctx, r.Cluster, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: r.id(), Timeline: timeline.Chain(now.Origin.Timelines).Current()})
+	r.record, err = askControl(ctx, r.Cluster, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: r.id(), Timeline: timeline.Chain(now.Origin.Timelines).Current(), LostIds: lost})
 	return err
 }

@@ -37,7 +37,8 @@ type standby struct {
 }
 
 func (c *Cluster) newStandby(from *archive.Archive) *standby {
-	return &standby{restore: &restore{Cluster: c, from: from, meter: &Meter{Log: c.log}, record: c.latest.Load().Restore}}
+	record := c.latest.Load().Restore
+	return &standby{restore: &restore{Cluster: c, from: from, meter: &Meter{Log: c.log}, record: record, parent: record.GetParent().GetCluster(), backup: record.GetParent().GetTs()}}
 }
 
 // Follow makes an empty cluster a standby, or goes on with one. It returns nil once a promotion has begun.
@@ -71,6 +72,15 @@ func (c *Cluster) Follow(ctx context.Context, from *archive.Archive) error {
 	repeat(proveInterval, func(ctx context.Context) error {
 		c.log.Info("following the log", "reached", archive.Moment(s.reached()), "behind", s.behind())
 		return s.prove(ctx, false)
+	})
+	repeat(tailInterval, func(ctx context.Context) error {
+		err := s.followIDs(ctx)
+		if errors.As(err, new(logObstacle)) {
+			s.warnOf(err)
+			sleep.For(ctx, lookInterval)
+			return nil
+		}
+		return err
 	})
 	repeat(consumersInterval, s.learnConsumers)
 	err := tasks.Wait()
@@ -134,10 +144,16 @@ func (s *standby) loadBackup(ctx context.Context) error {
 	if err == nil {
 		err = s.loadBase(ctx, resumed)
 	}
+	var ids *pb.LoadedIDs
 	if err == nil {
 		err = s.durably(ctx, func(timestamp.TS) error {
-			_, err := s.checkRows(ctx, s.base())
-			return err
+			if _, err := s.checkRows(ctx, s.base()); err != nil {
+				return err
+			}
+			return s.outlast(ctx, func() (err error) {
+				ids, err = s.loadBackupsIDs(ctx)
+				return err
+			})
 		})
 	}
 	if err != nil {
@@ -146,7 +162,7 @@ func (s *standby) loadBackup(ctx context.Context) error {
 	return s.update(ctx, func(r *pb.RestoreRecord) error {
 		if r.Standby.Proven == nil {
 			r.Standby.Proven = &pb.LogPoint{Ts: r.Parent.Ts, Sum: &pb.ArchiveSum{}}
-			r.Standby.Reached, r.Parent.Consumers = r.Standby.Proven, consumersOf(r.Parent)
+			r.Standby.Reached, r.Standby.Ids, r.Parent.Consumers = r.Standby.Proven, ids, consumersOf(r.Parent)
 		}
 		return nil
 	})
@@ -206,8 +222,12 @@ func (s *standby) answer(ctx context.Context) error {
 
 func (s *standby) leaveNote(ctx context.Context, now *pb.SurveyResponse) error {
 	r := s.current()
+	proven := r.Standby.Proven.GetTs()
+	if r.Standby.Ids != nil {
+		proven = min(proven, r.Standby.Ids.Searched)
+	}
 	return s.from.NoteStandby(ctx, &pb.ArchiveStandby{
-		Cluster: r.Cluster, Backup: r.Parent.Ts, Reached: r.Standby.Reached.GetTs(), Proven: r.Standby.Proven.GetTs(), Horizon: max(now.Horizon, r.Parent.Ts),
+		Cluster: r.Cluster, Backup: r.Parent.Ts, Reached: r.Standby.Reached.GetTs(), Proven: proven, Horizon: max(now.Horizon, r.Parent.Ts),
 		Answered: s.answered,
 	}, timestamp.TS(now.Origin.Ts))
 }

@@ -78,7 +78,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		return err
 	}
 	defer c.front.Close()
-	defer gateway.New(n, cfg.Control, link.ClusterID).Close()
+	defer gateway.New(n, cfg.Control, link.ClusterID, c.history).Close()
 
 	alarm := newAlarm(n.Dir, n.Metrics)
 	n.SetCatchUpCheck(c.checkCaughtUp)

@@ -5,8 +5,10 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/control/horizon"
+	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/version"
@@ -79,4 +81,21 @@ func (s backupService) Protect(ctx context.Context, req *pb.ProtectRequest) (*pb
 		}
 		return nil
 	}))
+}
+
+func (s backupService) GiveUpIDs(ctx context.Context, req *pb.GiveUpIDsRequest) (*pb.GiveUpIDsResponse, error) {
+	if err := s.admit(req.Cluster); err != nil {
+		return nil, err
+	}
+	if _, err := s.latestHorizon(ctx); err != nil { // This brings the node's records up to date.
+		return nil, unavailable(err)
+	}
+	current := s.timeline()
+	switch lost := s.oracle.Lineage().GetForgotten().GetIds(); {
+	case lost.Empty():
+		return &pb.GiveUpIDsResponse{}, nil
+	case !proto.Equal(lost, req.Lost):
+		return nil, status.Error(codes.Aborted, "the cluster has lost more ids meanwhile, so nothing was changed: run the command again")
+	}
+	return &pb.GiveUpIDsResponse{}, unavailable(s.oracle.Declare(ctx, oracle.Break{Timeline: current, GiveUpIDs: true}))
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -138,7 +139,7 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 		}
 		if err := s.oracle.Declare(ctx, oracle.Break{
 			Timeline: req.Timeline, Parent: &pb.Ancestor{ClusterId: r.Parent.Cluster, BackupTs: r.Parent.Ts}, Inherited: r.Parent.Timelines, LostFrom: timestamp.TS(r.At),
-			Cause: causeOfLoss(r), HasSinks: r.Parent.Carried != nil,
+			Cause: causeOfLoss(r), HasSinks: r.Parent.Carried != nil, LostIDs: cmp.Or(req.LostIds, &pb.Period{Until: r.At}),
 			Heritage: timeline.Lineage{Lineage: r.Parent.Lineage}.Heritage(timestamp.TS(r.Parent.Ts), timestamp.TS(r.At)),
 		}); err != nil {
 			return nil, unavailable(err)

@@ -9,6 +9,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/bulk"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -30,6 +31,8 @@ func (s *store) Lineage() timeline.Lineage {
 	view, _ := s.link.View()
 	return view.Lineage
 }
+
+func (s *store) backup() timestamp.TS { return s.Lineage().Backup() }
 
 // closedForRestore admits a load only once this store refuses its clients.
 func (s *store) closedForRestore(ctx context.Context) (bool, error) {
@@ -62,8 +65,8 @@ func (b bulkService) Count(ctx context.Context, req *pb.CountRequest) (*pb.Count
 	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.CountResponse, error) { return s.bulk.Count(ctx, req) })
 }
 
-func (b bulkService) ReadIDs(ctx context.Context, req *pb.ReadIDsRequest) (*pb.ReadIDsResponse, error) {
-	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.ReadIDsResponse, error) { return s.bulk.ReadIDs(ctx, req) })
+func (b bulkService) ExportIDs(ctx context.Context, req *pb.ExportRequest) (*pb.ArchiveRows, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.ArchiveRows, error) { return s.bulk.ExportIDs(ctx, req) })
 }
 
 func (b bulkService) LoadIDs(ctx context.Context, req *pb.LoadRequest) (*pb.LoadResponse, error) {

@@ -23,12 +23,12 @@ func (c Chain) Inherit(parent Chain, ts timestamp.TS, id uint64) Chain {
 
 // Heritage returns what a cluster passes on to one that is given its history above from, and at or below until.
 func (l Lineage) Heritage(from, until timestamp.TS) *pb.Lineage {
-	return &pb.Lineage{Ancestors: l.GetAncestors(), Losses: l.Unaccepted(from, until, nil), SinksUnknownUntil: l.GetSinksUnknownUntil()}
+	return &pb.Lineage{Ancestors: l.GetAncestors(), Losses: l.Unaccepted(from, until, nil), SinksUnknownUntil: l.GetSinksUnknownUntil(), Forgotten: l.GetForgotten()}
 }
 
 // Inherit returns the lineage with a parent's Heritage before its own.
 func (l Lineage) Inherit(heritage *pb.Lineage) Lineage {
-	next := l.ForgetSinks(timestamp.TS(heritage.GetSinksUnknownUntil()))
+	next := l.ForgetSinks(timestamp.TS(heritage.GetSinksUnknownUntil())).Forget(heritage.GetForgotten(), 0)
 	next.Ancestors, next.Losses = slices.Concat(heritage.GetAncestors(), next.Ancestors), slices.Concat(heritage.GetLosses(), next.Losses)
 	return next
 }

@@ -447,9 +447,9 @@ func (x *ArchiveOrigin) GetCarried() *ArchiveCarried {
 type ArchiveCarried struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sinks []*SinkEntry           `protobuf:"bytes,1,rep,name=sinks,proto3" json:"sinks,omitempty"`
-	// The paths of the ArchiveIDs, which have every id that the stores remember.
-	Ids           []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
-	Horizon       uint64   `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Every id that the stores remember.
+	Ids           *ArchiveIDs `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
+	Horizon       uint64      `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,7 +491,7 @@ func (x *ArchiveCarried) GetSinks() []*SinkEntry {
 	return nil
 }
 
-func (x *ArchiveCarried) GetIds() []string {
+func (x *ArchiveCarried) GetIds() *ArchiveIDs {
 	if x != nil {
 		return x.Ids
 	}
@@ -505,11 +505,13 @@ func (x *ArchiveCarried) GetHorizon() uint64 {
 	return 0
 }
 
-// ArchiveIDs has commits of keys that were only locked, which is how stores remember transactions' ids.
+// ArchiveIDs are the commits of keys that were only locked, which is how stores remember transactions' ids. They have
+// each key's first above from, and at or below until, of those that the horizon had not passed.
 type ArchiveIDs struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A block in key order, with a put of no value for each.
-	Commits       []byte `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         uint64                 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Files         []*ArchiveIDFile       `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,9 +546,76 @@ func (*ArchiveIDs) Descriptor() ([]byte, []int) {
 	return file_archive_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *ArchiveIDs) GetCommits() []byte {
+func (x *ArchiveIDs) GetFrom() uint64 {
 	if x != nil {
-		return x.Commits
+		return x.From
+	}
+	return 0
+}
+
+func (x *ArchiveIDs) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *ArchiveIDs) GetFiles() []*ArchiveIDFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+// ArchiveIDFile is a data file with a put of no value for each of some ids, in no order.
+type ArchiveIDFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *ArchiveRef            `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Sum           *ArchiveSum            `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveIDFile) Reset() {
+	*x = ArchiveIDFile{}
+	mi := &file_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveIDFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveIDFile) ProtoMessage() {}
+
+func (x *ArchiveIDFile) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveIDFile.ProtoReflect.Descriptor instead.
+func (*ArchiveIDFile) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ArchiveIDFile) GetFile() *ArchiveRef {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ArchiveIDFile) GetSum() *ArchiveSum {
+	if x != nil {
+		return x.Sum
 	}
 	return nil
 }
@@ -559,15 +628,17 @@ type ArchiveManifest struct {
 	Pages []*ArchiveRef `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
 	Sum   *ArchiveSum   `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	// The number and total size of the data files.
-	Files         uint64 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
-	Bytes         uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Files uint64 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Absent before cluster version 3.
+	Ids           *ArchiveIDs `protobuf:"bytes,6,opt,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveManifest) Reset() {
 	*x = ArchiveManifest{}
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +650,7 @@ func (x *ArchiveManifest) String() string {
 func (*ArchiveManifest) ProtoMessage() {}
 
 func (x *ArchiveManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +663,7 @@ func (x *ArchiveManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveManifest.ProtoReflect.Descriptor instead.
 func (*ArchiveManifest) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{9}
+	return file_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveManifest) GetOrigin() *ArchiveOrigin {
@@ -630,6 +701,13 @@ func (x *ArchiveManifest) GetBytes() uint64 {
 	return 0
 }
 
+func (x *ArchiveManifest) GetIds() *ArchiveIDs {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // ArchiveSegment is one commit of a log: all of a partition's changes above from, and at or below until.
 type ArchiveSegment struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -643,14 +721,17 @@ type ArchiveSegment struct {
 	// In commit order.
 	Changes []*ArchiveChanges `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
 	// What the sink needs to resume. Restores ignore it.
-	Progress      []byte `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress []byte `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Partition 0 has those of all keys, from cluster version 3 on. They go on from the last
+	// segment's, and end at until, unless the stores could not be asked: then they cover no time.
+	Ids           *ArchiveIDs `protobuf:"bytes,20,opt,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveSegment) Reset() {
 	*x = ArchiveSegment{}
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +743,7 @@ func (x *ArchiveSegment) String() string {
 func (*ArchiveSegment) ProtoMessage() {}
 
 func (x *ArchiveSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +756,7 @@ func (x *ArchiveSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveSegment.ProtoReflect.Descriptor instead.
 func (*ArchiveSegment) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{10}
+	return file_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveSegment) GetCluster() uint64 {
@@ -734,6 +815,13 @@ func (x *ArchiveSegment) GetProgress() []byte {
 	return nil
 }
 
+func (x *ArchiveSegment) GetIds() *ArchiveIDs {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // ArchiveChanges is a run of a segment's changes. It may begin and end inside a transaction.
 type ArchiveChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -748,7 +836,7 @@ type ArchiveChanges struct {
 
 func (x *ArchiveChanges) Reset() {
 	*x = ArchiveChanges{}
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +848,7 @@ func (x *ArchiveChanges) String() string {
 func (*ArchiveChanges) ProtoMessage() {}
 
 func (x *ArchiveChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +861,7 @@ func (x *ArchiveChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChanges.ProtoReflect.Descriptor instead.
 func (*ArchiveChanges) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{11}
+	return file_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveChanges) GetFile() *ArchiveRef {
@@ -836,20 +924,26 @@ const file_archive_proto_rawDesc = "" +
 	"\ttimelines\x18\x03 \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\x120\n" +
 	"\tconsumers\x18\x04 \x03(\v2\x12.rangefeed.v1.HoldR\tconsumers\x12/\n" +
 	"\alineage\x18\x05 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x126\n" +
-	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\"k\n" +
+	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\"\x85\x01\n" +
 	"\x0eArchiveCarried\x12-\n" +
-	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x18\n" +
-	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"&\n" +
+	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12*\n" +
+	"\x03ids\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"i\n" +
 	"\n" +
-	"ArchiveIDs\x12\x18\n" +
-	"\acommits\x18\x01 \x01(\fR\acommits\"\xce\x01\n" +
+	"ArchiveIDs\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\x121\n" +
+	"\x05files\x18\x03 \x03(\v2\x1b.rangefeed.v1.ArchiveIDFileR\x05files\"i\n" +
+	"\rArchiveIDFile\x12,\n" +
+	"\x04file\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
+	"\x03sum\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\"\xfa\x01\n" +
 	"\x0fArchiveManifest\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12.\n" +
 	"\x05pages\x18\x02 \x03(\v2\x18.rangefeed.v1.ArchiveRefR\x05pages\x12*\n" +
 	"\x03sum\x18\x03 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\x80\x02\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12*\n" +
+	"\x03ids\x18\x06 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\xac\x02\n" +
 	"\x0eArchiveSegment\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +
@@ -860,7 +954,8 @@ const file_archive_proto_rawDesc = "" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x18\n" +
 	"\ahistory\x18\x06 \x01(\tR\ahistory\x126\n" +
 	"\achanges\x18\a \x03(\v2\x1c.rangefeed.v1.ArchiveChangesR\achanges\x12\x1a\n" +
-	"\bprogress\x18\b \x01(\fR\bprogress\"\x94\x01\n" +
+	"\bprogress\x18\b \x01(\fR\bprogress\x12*\n" +
+	"\x03ids\x18\x14 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\x94\x01\n" +
 	"\x0eArchiveChanges\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
 	"\x03sum\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x12\x14\n" +
@@ -879,7 +974,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_archive_proto_goTypes = []any{
 	(*ArchiveOwner)(nil),    // 0: rangefeed.v1.ArchiveOwner
 	(*ArchiveData)(nil),     // 1: rangefeed.v1.ArchiveData
@@ -890,34 +985,41 @@ var file_archive_proto_goTypes = []any{
 	(*ArchiveOrigin)(nil),   // 6: rangefeed.v1.ArchiveOrigin
 	(*ArchiveCarried)(nil),  // 7: rangefeed.v1.ArchiveCarried
 	(*ArchiveIDs)(nil),      // 8: rangefeed.v1.ArchiveIDs
-	(*ArchiveManifest)(nil), // 9: rangefeed.v1.ArchiveManifest
-	(*ArchiveSegment)(nil),  // 10: rangefeed.v1.ArchiveSegment
-	(*ArchiveChanges)(nil),  // 11: rangefeed.v1.ArchiveChanges
-	(*Timeline)(nil),        // 12: rangefeed.v1.Timeline
-	(*Hold)(nil),            // 13: rangefeed.v1.Hold
-	(*Lineage)(nil),         // 14: rangefeed.v1.Lineage
-	(*SinkEntry)(nil),       // 15: rangefeed.v1.SinkEntry
+	(*ArchiveIDFile)(nil),   // 9: rangefeed.v1.ArchiveIDFile
+	(*ArchiveManifest)(nil), // 10: rangefeed.v1.ArchiveManifest
+	(*ArchiveSegment)(nil),  // 11: rangefeed.v1.ArchiveSegment
+	(*ArchiveChanges)(nil),  // 12: rangefeed.v1.ArchiveChanges
+	(*Timeline)(nil),        // 13: rangefeed.v1.Timeline
+	(*Hold)(nil),            // 14: rangefeed.v1.Hold
+	(*Lineage)(nil),         // 15: rangefeed.v1.Lineage
+	(*SinkEntry)(nil),       // 16: rangefeed.v1.SinkEntry
 }
 var file_archive_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ArchiveRows.file:type_name -> rangefeed.v1.ArchiveRef
 	3,  // 1: rangefeed.v1.ArchiveRows.sum:type_name -> rangefeed.v1.ArchiveSum
 	4,  // 2: rangefeed.v1.ArchiveIndex.spans:type_name -> rangefeed.v1.ArchiveRows
-	12, // 3: rangefeed.v1.ArchiveOrigin.timelines:type_name -> rangefeed.v1.Timeline
-	13, // 4: rangefeed.v1.ArchiveOrigin.consumers:type_name -> rangefeed.v1.Hold
-	14, // 5: rangefeed.v1.ArchiveOrigin.lineage:type_name -> rangefeed.v1.Lineage
+	13, // 3: rangefeed.v1.ArchiveOrigin.timelines:type_name -> rangefeed.v1.Timeline
+	14, // 4: rangefeed.v1.ArchiveOrigin.consumers:type_name -> rangefeed.v1.Hold
+	15, // 5: rangefeed.v1.ArchiveOrigin.lineage:type_name -> rangefeed.v1.Lineage
 	7,  // 6: rangefeed.v1.ArchiveOrigin.carried:type_name -> rangefeed.v1.ArchiveCarried
-	15, // 7: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
-	6,  // 8: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	2,  // 9: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 10: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
-	11, // 11: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
-	2,  // 12: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 13: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 7: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
+	8,  // 8: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
+	9,  // 9: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
+	2,  // 10: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 11: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
+	6,  // 12: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	2,  // 13: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 14: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
+	8,  // 15: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
+	12, // 16: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
+	8,  // 17: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
+	2,  // 18: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 19: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -934,7 +1036,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,8 +88,10 @@ type ExportRequest struct {
 	Ts uint64 `protobuf:"varint,5,opt,name=ts,proto3" json:"ts,omitempty"`
 	// What all of the store's exports together may read, before compression.
 	BytesPerSecond uint64 `protobuf:"varint,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For ExportIDs: ts is that of a demotion.
+	OfDemotion    bool `protobuf:"varint,7,opt,name=of_demotion,json=ofDemotion,proto3" json:"of_demotion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -164,13 +166,22 @@ func (x *ExportRequest) GetBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *ExportRequest) GetOfDemotion() bool {
+	if x != nil {
+		return x.OfDemotion
+	}
+	return false
+}
+
 type LoadRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *StreamTarget          `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Start  []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End    []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// A block in key order.
-	Changes       []byte `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
+	Changes []byte `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
+	// For LoadIDs: the timestamp of the backup.
+	Backup        uint64 `protobuf:"varint,7,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +242,13 @@ func (x *LoadRequest) GetChanges() []byte {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *LoadRequest) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
 }
 
 type LoadResponse struct {
@@ -661,30 +679,28 @@ func (x *CountResponse) GetLeader() *LeaderPoint {
 	return nil
 }
 
-type ReadIDsRequest struct {
+type GiveUpIDsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *StreamTarget          `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Start         []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	Until         uint64                 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	Cluster       uint64                 `protobuf:"varint,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Lost          *Period                `protobuf:"bytes,2,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadIDsRequest) Reset() {
-	*x = ReadIDsRequest{}
+func (x *GiveUpIDsRequest) Reset() {
+	*x = GiveUpIDsRequest{}
 	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadIDsRequest) String() string {
+func (x *GiveUpIDsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadIDsRequest) ProtoMessage() {}
+func (*GiveUpIDsRequest) ProtoMessage() {}
 
-func (x *ReadIDsRequest) ProtoReflect() protoreflect.Message {
+func (x *GiveUpIDsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -696,62 +712,45 @@ func (x *ReadIDsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadIDsRequest.ProtoReflect.Descriptor instead.
-func (*ReadIDsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use GiveUpIDsRequest.ProtoReflect.Descriptor instead.
+func (*GiveUpIDsRequest) Descriptor() ([]byte, []int) {
 	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *ReadIDsRequest) GetTarget() *StreamTarget {
+func (x *GiveUpIDsRequest) GetCluster() uint64 {
 	if x != nil {
-		return x.Target
-	}
-	return nil
-}
-
-func (x *ReadIDsRequest) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *ReadIDsRequest) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-func (x *ReadIDsRequest) GetUntil() uint64 {
-	if x != nil {
-		return x.Until
+		return x.Cluster
 	}
 	return 0
 }
 
-type ReadIDsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Ids   *ArchiveIDs            `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
-	// The keys below this are read. It is the span's end if all are.
-	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+func (x *GiveUpIDsRequest) GetLost() *Period {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+type GiveUpIDsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadIDsResponse) Reset() {
-	*x = ReadIDsResponse{}
+func (x *GiveUpIDsResponse) Reset() {
+	*x = GiveUpIDsResponse{}
 	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadIDsResponse) String() string {
+func (x *GiveUpIDsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadIDsResponse) ProtoMessage() {}
+func (*GiveUpIDsResponse) ProtoMessage() {}
 
-func (x *ReadIDsResponse) ProtoReflect() protoreflect.Message {
+func (x *GiveUpIDsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -763,23 +762,9 @@ func (x *ReadIDsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadIDsResponse.ProtoReflect.Descriptor instead.
-func (*ReadIDsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use GiveUpIDsResponse.ProtoReflect.Descriptor instead.
+func (*GiveUpIDsResponse) Descriptor() ([]byte, []int) {
 	return file_backup_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ReadIDsResponse) GetIds() *ArchiveIDs {
-	if x != nil {
-		return x.Ids
-	}
-	return nil
-}
-
-func (x *ReadIDsResponse) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
 }
 
 type UpdateStandbyResponse struct {
@@ -1219,7 +1204,9 @@ type FinishRestoreRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"varint,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The timeline in which the stores began to count what they hold.
-	Timeline      uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The commits whose ids the stores may lack. If it is absent, they have none.
+	LostIds       *Period `protobuf:"bytes,3,opt,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1255,13 @@ func (x *FinishRestoreRequest) GetTimeline() uint64 {
 	return 0
 }
 
+func (x *FinishRestoreRequest) GetLostIds() *Period {
+	if x != nil {
+		return x.LostIds
+	}
+	return nil
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -1276,19 +1270,22 @@ const file_backup_proto_rawDesc = "" +
 	"\bLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1f\n" +
 	"\vs3_endpoint\x18\x02 \x01(\tR\n" +
-	"s3Endpoint\"\xd9\x01\n" +
+	"s3Endpoint\"\xfa\x01\n" +
 	"\rExportRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x122\n" +
 	"\blocation\x18\x04 \x01(\v2\x16.rangefeed.v1.LocationR\blocation\x12\x0e\n" +
 	"\x02ts\x18\x05 \x01(\x04R\x02ts\x12(\n" +
-	"\x10bytes_per_second\x18\x06 \x01(\x04R\x0ebytesPerSecond\"\x83\x01\n" +
+	"\x10bytes_per_second\x18\x06 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +
+	"\vof_demotion\x18\a \x01(\bR\n" +
+	"ofDemotion\"\x9b\x01\n" +
 	"\vLoadRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x18\n" +
-	"\achanges\x18\x06 \x01(\fR\achanges\" \n" +
+	"\achanges\x18\x06 \x01(\fR\achanges\x12\x16\n" +
+	"\x06backup\x18\a \x01(\x04R\x06backup\" \n" +
 	"\fLoadResponse\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\"\x8c\x01\n" +
 	"\vLeaderPoint\x12\x14\n" +
@@ -1320,15 +1317,11 @@ const file_backup_proto_rawDesc = "" +
 	"\rCountResponse\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x04rows\x122\n" +
 	"\achanges\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\achanges\x121\n" +
-	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"\x82\x01\n" +
-	"\x0eReadIDsRequest\x122\n" +
-	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"O\n" +
-	"\x0fReadIDsResponse\x12*\n" +
-	"\x03ids\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"h\n" +
+	"\x06leader\x18\x03 \x01(\v2\x19.rangefeed.v1.LeaderPointR\x06leader\"V\n" +
+	"\x10GiveUpIDsRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x04R\acluster\x12(\n" +
+	"\x04lost\x18\x02 \x01(\v2\x14.rangefeed.v1.PeriodR\x04lost\"\x13\n" +
+	"\x11GiveUpIDsResponse\"h\n" +
 	"\x15UpdateStandbyResponse\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.rangefeed.v1.RestoreRecordR\x06record\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\bR\breplaced\"]\n" +
@@ -1359,17 +1352,18 @@ const file_backup_proto_rawDesc = "" +
 	"\x04plan\x18\x04 \x01(\x06R\x04plan\x12%\n" +
 	"\x0ereplayed_files\x18\x05 \x01(\x04R\rreplayedFiles\x12\x1a\n" +
 	"\bfinished\x18\x06 \x01(\x04R\bfinished\x125\n" +
-	"\astandby\x18\a \x01(\v2\x1b.rangefeed.v1.StandbyRecordR\astandby\"L\n" +
+	"\astandby\x18\a \x01(\v2\x1b.rangefeed.v1.StandbyRecordR\astandby\"}\n" +
 	"\x14FinishRestoreRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1a\n" +
-	"\btimeline\x18\x02 \x01(\x06R\btimeline2\x9e\x03\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12/\n" +
+	"\blost_ids\x18\x03 \x01(\v2\x14.rangefeed.v1.PeriodR\alostIds2\x9b\x03\n" +
 	"\x04Bulk\x12@\n" +
 	"\x06Export\x12\x1b.rangefeed.v1.ExportRequest\x1a\x19.rangefeed.v1.ArchiveRows\x12=\n" +
 	"\x04Load\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse\x12I\n" +
 	"\bLoadRows\x12\x1d.rangefeed.v1.LoadRowsRequest\x1a\x1e.rangefeed.v1.LoadRowsResponse\x12@\n" +
-	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x1b.rangefeed.v1.CountResponse\x12F\n" +
-	"\aReadIDs\x12\x1c.rangefeed.v1.ReadIDsRequest\x1a\x1d.rangefeed.v1.ReadIDsResponse\x12@\n" +
-	"\aLoadIDs\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse2\xd2\x04\n" +
+	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x1b.rangefeed.v1.CountResponse\x12C\n" +
+	"\tExportIDs\x12\x1b.rangefeed.v1.ExportRequest\x1a\x19.rangefeed.v1.ArchiveRows\x12@\n" +
+	"\aLoadIDs\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse2\xa0\x05\n" +
 	"\aBackups\x12C\n" +
 	"\x06Survey\x12\x1b.rangefeed.v1.SurveyRequest\x1a\x1c.rangefeed.v1.SurveyResponse\x12F\n" +
 	"\aProtect\x12\x1c.rangefeed.v1.ProtectRequest\x1a\x1d.rangefeed.v1.ProtectResponse\x12H\n" +
@@ -1378,7 +1372,8 @@ const file_backup_proto_rawDesc = "" +
 	"\rFinishRestore\x12\".rangefeed.v1.FinishRestoreRequest\x1a\x1b.rangefeed.v1.RestoreRecord\x12Q\n" +
 	"\rUpdateStandby\x12\x1b.rangefeed.v1.RestoreRecord\x1a#.rangefeed.v1.UpdateStandbyResponse\x12=\n" +
 	"\x06Demote\x12\x1b.rangefeed.v1.DemoteRequest\x1a\x16.rangefeed.v1.Demotion\x12C\n" +
-	"\fUndoDemotion\x12\x1b.rangefeed.v1.DemoteRequest\x1a\x16.rangefeed.v1.DemotionB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\fUndoDemotion\x12\x1b.rangefeed.v1.DemoteRequest\x1a\x16.rangefeed.v1.Demotion\x12L\n" +
+	"\tGiveUpIDs\x12\x1e.rangefeed.v1.GiveUpIDsRequest\x1a\x1f.rangefeed.v1.GiveUpIDsResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -1403,8 +1398,8 @@ var file_backup_proto_goTypes = []any{
 	(*LoadRowsResponse)(nil),      // 6: rangefeed.v1.LoadRowsResponse
 	(*CountRequest)(nil),          // 7: rangefeed.v1.CountRequest
 	(*CountResponse)(nil),         // 8: rangefeed.v1.CountResponse
-	(*ReadIDsRequest)(nil),        // 9: rangefeed.v1.ReadIDsRequest
-	(*ReadIDsResponse)(nil),       // 10: rangefeed.v1.ReadIDsResponse
+	(*GiveUpIDsRequest)(nil),      // 9: rangefeed.v1.GiveUpIDsRequest
+	(*GiveUpIDsResponse)(nil),     // 10: rangefeed.v1.GiveUpIDsResponse
 	(*UpdateStandbyResponse)(nil), // 11: rangefeed.v1.UpdateStandbyResponse
 	(*DemoteRequest)(nil),         // 12: rangefeed.v1.DemoteRequest
 	(*SurveyRequest)(nil),         // 13: rangefeed.v1.SurveyRequest
@@ -1417,7 +1412,7 @@ var file_backup_proto_goTypes = []any{
 	(*StreamTarget)(nil),          // 20: rangefeed.v1.StreamTarget
 	(*ArchiveRows)(nil),           // 21: rangefeed.v1.ArchiveRows
 	(*ArchiveSum)(nil),            // 22: rangefeed.v1.ArchiveSum
-	(*ArchiveIDs)(nil),            // 23: rangefeed.v1.ArchiveIDs
+	(*Period)(nil),                // 23: rangefeed.v1.Period
 	(*Demotion)(nil),              // 24: rangefeed.v1.Demotion
 	(*ArchiveOrigin)(nil),         // 25: rangefeed.v1.ArchiveOrigin
 	(*Lineage)(nil),               // 26: rangefeed.v1.Lineage
@@ -1437,21 +1432,21 @@ var file_backup_proto_depIdxs = []int32{
 	22, // 10: rangefeed.v1.CountResponse.rows:type_name -> rangefeed.v1.ArchiveSum
 	22, // 11: rangefeed.v1.CountResponse.changes:type_name -> rangefeed.v1.ArchiveSum
 	4,  // 12: rangefeed.v1.CountResponse.leader:type_name -> rangefeed.v1.LeaderPoint
-	20, // 13: rangefeed.v1.ReadIDsRequest.target:type_name -> rangefeed.v1.StreamTarget
-	23, // 14: rangefeed.v1.ReadIDsResponse.ids:type_name -> rangefeed.v1.ArchiveIDs
-	17, // 15: rangefeed.v1.UpdateStandbyResponse.record:type_name -> rangefeed.v1.RestoreRecord
-	24, // 16: rangefeed.v1.DemoteRequest.demotion:type_name -> rangefeed.v1.Demotion
-	25, // 17: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	19, // 18: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
-	17, // 19: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
-	26, // 20: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
-	25, // 21: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
-	27, // 22: rangefeed.v1.RestoreRecord.standby:type_name -> rangefeed.v1.StandbyRecord
+	23, // 13: rangefeed.v1.GiveUpIDsRequest.lost:type_name -> rangefeed.v1.Period
+	17, // 14: rangefeed.v1.UpdateStandbyResponse.record:type_name -> rangefeed.v1.RestoreRecord
+	24, // 15: rangefeed.v1.DemoteRequest.demotion:type_name -> rangefeed.v1.Demotion
+	25, // 16: rangefeed.v1.SurveyResponse.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	19, // 17: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
+	17, // 18: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
+	26, // 19: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
+	25, // 20: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
+	27, // 21: rangefeed.v1.RestoreRecord.standby:type_name -> rangefeed.v1.StandbyRecord
+	23, // 22: rangefeed.v1.FinishRestoreRequest.lost_ids:type_name -> rangefeed.v1.Period
 	1,  // 23: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
 	2,  // 24: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
 	5,  // 25: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
 	7,  // 26: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
-	9,  // 27: rangefeed.v1.Bulk.ReadIDs:input_type -> rangefeed.v1.ReadIDsRequest
+	1,  // 27: rangefeed.v1.Bulk.ExportIDs:input_type -> rangefeed.v1.ExportRequest
 	2,  // 28: rangefeed.v1.Bulk.LoadIDs:input_type -> rangefeed.v1.LoadRequest
 	13, // 29: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
 	15, // 30: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
@@ -1461,22 +1456,24 @@ var file_backup_proto_depIdxs = []int32{
 	17, // 34: rangefeed.v1.Backups.UpdateStandby:input_type -> rangefeed.v1.RestoreRecord
 	12, // 35: rangefeed.v1.Backups.Demote:input_type -> rangefeed.v1.DemoteRequest
 	12, // 36: rangefeed.v1.Backups.UndoDemotion:input_type -> rangefeed.v1.DemoteRequest
-	21, // 37: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 38: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
-	6,  // 39: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
-	8,  // 40: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
-	10, // 41: rangefeed.v1.Bulk.ReadIDs:output_type -> rangefeed.v1.ReadIDsResponse
-	3,  // 42: rangefeed.v1.Bulk.LoadIDs:output_type -> rangefeed.v1.LoadResponse
-	14, // 43: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
-	16, // 44: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
-	17, // 45: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
-	17, // 46: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
-	17, // 47: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
-	11, // 48: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
-	24, // 49: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
-	24, // 50: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
-	37, // [37:51] is the sub-list for method output_type
-	23, // [23:37] is the sub-list for method input_type
+	9,  // 37: rangefeed.v1.Backups.GiveUpIDs:input_type -> rangefeed.v1.GiveUpIDsRequest
+	21, // 38: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 39: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
+	6,  // 40: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
+	8,  // 41: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
+	21, // 42: rangefeed.v1.Bulk.ExportIDs:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 43: rangefeed.v1.Bulk.LoadIDs:output_type -> rangefeed.v1.LoadResponse
+	14, // 44: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
+	16, // 45: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
+	17, // 46: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
+	17, // 47: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
+	17, // 48: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
+	11, // 49: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
+	24, // 50: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
+	24, // 51: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
+	10, // 52: rangefeed.v1.Backups.GiveUpIDs:output_type -> rangefeed.v1.GiveUpIDsResponse
+	38, // [38:53] is the sub-list for method output_type
+	23, // [23:38] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name

@@ -22,12 +22,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Bulk_Export_FullMethodName   = "/rangefeed.v1.Bulk/Export"
-	Bulk_Load_FullMethodName     = "/rangefeed.v1.Bulk/Load"
-	Bulk_LoadRows_FullMethodName = "/rangefeed.v1.Bulk/LoadRows"
-	Bulk_Count_FullMethodName    = "/rangefeed.v1.Bulk/Count"
-	Bulk_ReadIDs_FullMethodName  = "/rangefeed.v1.Bulk/ReadIDs"
-	Bulk_LoadIDs_FullMethodName  = "/rangefeed.v1.Bulk/LoadIDs"
+	Bulk_Export_FullMethodName    = "/rangefeed.v1.Bulk/Export"
+	Bulk_Load_FullMethodName      = "/rangefeed.v1.Bulk/Load"
+	Bulk_LoadRows_FullMethodName  = "/rangefeed.v1.Bulk/LoadRows"
+	Bulk_Count_FullMethodName     = "/rangefeed.v1.Bulk/Count"
+	Bulk_ExportIDs_FullMethodName = "/rangefeed.v1.Bulk/ExportIDs"
+	Bulk_LoadIDs_FullMethodName   = "/rangefeed.v1.Bulk/LoadIDs"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -46,9 +46,9 @@ type BulkClient interface {
 	LoadRows(ctx context.Context, in *LoadRowsRequest, opts ...grpc.CallOption) (*LoadRowsResponse, error)
 	// Count sums one replica's versions of a span. It goes to the leader and its followers in the same way.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
-	// ReadIDs returns commits of keys that were only locked, once the range is resolved to until.
-	ReadIDs(ctx context.Context, in *ReadIDsRequest, opts ...grpc.CallOption) (*ReadIDsResponse, error)
-	// LoadIDs is Load for those commits. It needs cluster version 3.
+	// ExportIDs is Export for transactions' ids up to ts, which may also be that of a demotion. It and LoadIDs need cluster version 3.
+	ExportIDs(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (*ArchiveRows, error)
+	// LoadIDs is Load for those ids.
 	LoadIDs(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 }
 
@@ -100,10 +100,10 @@ func (c *bulkClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.C
 	return out, nil
 }
 
-func (c *bulkClient) ReadIDs(ctx context.Context, in *ReadIDsRequest, opts ...grpc.CallOption) (*ReadIDsResponse, error) {
+func (c *bulkClient) ExportIDs(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (*ArchiveRows, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReadIDsResponse)
-	err := c.cc.Invoke(ctx, Bulk_ReadIDs_FullMethodName, in, out, cOpts...)
+	out := new(ArchiveRows)
+	err := c.cc.Invoke(ctx, Bulk_ExportIDs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -136,9 +136,9 @@ type BulkServer interface {
 	LoadRows(context.Context, *LoadRowsRequest) (*LoadRowsResponse, error)
 	// Count sums one replica's versions of a span. It goes to the leader and its followers in the same way.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
-	// ReadIDs returns commits of keys that were only locked, once the range is resolved to until.
-	ReadIDs(context.Context, *ReadIDsRequest) (*ReadIDsResponse, error)
-	// LoadIDs is Load for those commits. It needs cluster version 3.
+	// ExportIDs is Export for transactions' ids up to ts, which may also be that of a demotion. It and LoadIDs need cluster version 3.
+	ExportIDs(context.Context, *ExportRequest) (*ArchiveRows, error)
+	// LoadIDs is Load for those ids.
 	LoadIDs(context.Context, *LoadRequest) (*LoadResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
@@ -162,8 +162,8 @@ func (UnimplementedBulkServer) LoadRows(context.Context, *LoadRowsRequest) (*Loa
 func (UnimplementedBulkServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Count not implemented")
 }
-func (UnimplementedBulkServer) ReadIDs(context.Context, *ReadIDsRequest) (*ReadIDsResponse, error) {
-	return nil, status.Errorf(codes.Unimplemented, "method ReadIDs not implemented")
+func (UnimplementedBulkServer) ExportIDs(context.Context, *ExportRequest) (*ArchiveRows, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ExportIDs not implemented")
 }
 func (UnimplementedBulkServer) LoadIDs(context.Context, *LoadRequest) (*LoadResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method LoadIDs not implemented")
@@ -261,20 +261,20 @@ func _Bulk_Count_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Bulk_ReadIDs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReadIDsRequest)
+func _Bulk_ExportIDs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExportRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(BulkServer).ReadIDs(ctx, in)
+		return srv.(BulkServer).ExportIDs(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Bulk_ReadIDs_FullMethodName,
+		FullMethod: Bulk_ExportIDs_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BulkServer).ReadIDs(ctx, req.(*ReadIDsRequest))
+		return srv.(BulkServer).ExportIDs(ctx, req.(*ExportRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -321,8 +321,8 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Bulk_Count_Handler,
 		},
 		{
-			MethodName: "ReadIDs",
-			Handler:    _Bulk_ReadIDs_Handler,
+			MethodName: "ExportIDs",
+			Handler:    _Bulk_ExportIDs_Handler,
 		},
 		{
 			MethodName: "LoadIDs",
@@ -342,6 +342,7 @@ const (
 	Backups_UpdateStandby_FullMethodName = "/rangefeed.v1.Backups/UpdateStandby"
 	Backups_Demote_FullMethodName        = "/rangefeed.v1.Backups/Demote"
 	Backups_UndoDemotion_FullMethodName  = "/rangefeed.v1.Backups/UndoDemotion"
+	Backups_GiveUpIDs_FullMethodName     = "/rangefeed.v1.Backups/GiveUpIDs"
 )
 
 // BackupsClient is the client API for Backups service.
@@ -365,6 +366,8 @@ type BackupsClient interface {
 	Demote(ctx context.Context, in *DemoteRequest, opts ...grpc.CallOption) (*Demotion, error)
 	// UndoDemotion lets the cluster commit again, if its demotion has that final timestamp. The caller has barred its promotion.
 	UndoDemotion(ctx context.Context, in *DemoteRequest, opts ...grpc.CallOption) (*Demotion, error)
+	// GiveUpIDs makes an id that the cluster may have lost count as new. It fails unless it is given the lineage's period of lost ids.
+	GiveUpIDs(ctx context.Context, in *GiveUpIDsRequest, opts ...grpc.CallOption) (*GiveUpIDsResponse, error)
 }
 
 type backupsClient struct {
@@ -455,6 +458,16 @@ func (c *backupsClient) UndoDemotion(ctx context.Context, in *DemoteRequest, opt
 	return out, nil
 }
 
+func (c *backupsClient) GiveUpIDs(ctx context.Context, in *GiveUpIDsRequest, opts ...grpc.CallOption) (*GiveUpIDsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GiveUpIDsResponse)
+	err := c.cc.Invoke(ctx, Backups_GiveUpIDs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupsServer is the server API for Backups service.
 // All implementations must embed UnimplementedBackupsServer
 // for forward compatibility.
@@ -476,6 +489,8 @@ type BackupsServer interface {
 	Demote(context.Context, *DemoteRequest) (*Demotion, error)
 	// UndoDemotion lets the cluster commit again, if its demotion has that final timestamp. The caller has barred its promotion.
 	UndoDemotion(context.Context, *DemoteRequest) (*Demotion, error)
+	// GiveUpIDs makes an id that the cluster may have lost count as new. It fails unless it is given the lineage's period of lost ids.
+	GiveUpIDs(context.Context, *GiveUpIDsRequest) (*GiveUpIDsResponse, error)
 	mustEmbedUnimplementedBackupsServer()
 }
 
@@ -509,6 +524,9 @@ func (UnimplementedBackupsServer) Demote(context.Context, *DemoteRequest) (*Demo
 }
 func (UnimplementedBackupsServer) UndoDemotion(context.Context, *DemoteRequest) (*Demotion, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method UndoDemotion not implemented")
+}
+func (UnimplementedBackupsServer) GiveUpIDs(context.Context, *GiveUpIDsRequest) (*GiveUpIDsResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method GiveUpIDs not implemented")
 }
 func (UnimplementedBackupsServer) mustEmbedUnimplementedBackupsServer() {}
 func (UnimplementedBackupsServer) testEmbeddedByValue()                 {}
@@ -675,6 +693,24 @@ func _Backups_UndoDemotion_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_GiveUpIDs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GiveUpIDsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).GiveUpIDs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_GiveUpIDs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).GiveUpIDs(ctx, req.(*GiveUpIDsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backups_ServiceDesc is the grpc.ServiceDesc for Backups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -713,6 +749,10 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UndoDemotion",
 			Handler:    _Backups_UndoDemotion_Handler,
+		},
+		{
+			MethodName: "GiveUpIDs",
+			Handler:    _Backups_GiveUpIDs_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

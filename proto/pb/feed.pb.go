@@ -23,6 +23,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// FeedIDs is a block of changes, with a put of no value for each id, in no order.
+type FeedIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commits       []byte                 `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedIDs) Reset() {
+	*x = FeedIDs{}
+	mi := &file_feed_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedIDs) ProtoMessage() {}
+
+func (x *FeedIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedIDs.ProtoReflect.Descriptor instead.
+func (*FeedIDs) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FeedIDs) GetCommits() []byte {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
 // FeedPartition is the keys whose XXH64 leaves index when divided by of.
 // With of at 0 or 1 it is every key.
 type FeedPartition struct {
@@ -35,7 +80,7 @@ type FeedPartition struct {
 
 func (x *FeedPartition) Reset() {
 	*x = FeedPartition{}
-	mi := &file_feed_proto_msgTypes[0]
+	mi := &file_feed_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +92,7 @@ func (x *FeedPartition) String() string {
 func (*FeedPartition) ProtoMessage() {}
 
 func (x *FeedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[0]
+	mi := &file_feed_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +105,7 @@ func (x *FeedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPartition.ProtoReflect.Descriptor instead.
 func (*FeedPartition) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{0}
+	return file_feed_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *FeedPartition) GetIndex() uint32 {
@@ -95,7 +140,7 @@ type FeedKeys struct {
 
 func (x *FeedKeys) Reset() {
 	*x = FeedKeys{}
-	mi := &file_feed_proto_msgTypes[1]
+	mi := &file_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +152,7 @@ func (x *FeedKeys) String() string {
 func (*FeedKeys) ProtoMessage() {}
 
 func (x *FeedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[1]
+	mi := &file_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +165,7 @@ func (x *FeedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedKeys.ProtoReflect.Descriptor instead.
 func (*FeedKeys) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{1}
+	return file_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FeedKeys) GetStart() []byte {
@@ -198,7 +243,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_feed_proto_msgTypes[2]
+	mi := &file_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +255,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[2]
+	mi := &file_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +268,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{2}
+	return file_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FeedRequest) GetVersion() uint32 {
@@ -376,7 +421,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +433,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +446,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{3}
+	return file_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedBatch) GetFrom() uint64 {
@@ -494,7 +539,7 @@ type FeedProgress struct {
 
 func (x *FeedProgress) Reset() {
 	*x = FeedProgress{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +551,7 @@ func (x *FeedProgress) String() string {
 func (*FeedProgress) ProtoMessage() {}
 
 func (x *FeedProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +564,7 @@ func (x *FeedProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedProgress.ProtoReflect.Descriptor instead.
 func (*FeedProgress) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedProgress) GetAfter() []byte {
@@ -586,7 +631,7 @@ type FeedResume struct {
 
 func (x *FeedResume) Reset() {
 	*x = FeedResume{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +643,7 @@ func (x *FeedResume) String() string {
 func (*FeedResume) ProtoMessage() {}
 
 func (x *FeedResume) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +656,7 @@ func (x *FeedResume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResume.ProtoReflect.Descriptor instead.
 func (*FeedResume) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedResume) GetTs() uint64 {
@@ -680,7 +725,7 @@ type FeedSum struct {
 
 func (x *FeedSum) Reset() {
 	*x = FeedSum{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +737,7 @@ func (x *FeedSum) String() string {
 func (*FeedSum) ProtoMessage() {}
 
 func (x *FeedSum) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +750,7 @@ func (x *FeedSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedSum.ProtoReflect.Descriptor instead.
 func (*FeedSum) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedSum) GetCount() uint64 {
@@ -737,7 +782,7 @@ type FeedCheckpoint struct {
 
 func (x *FeedCheckpoint) Reset() {
 	*x = FeedCheckpoint{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +794,7 @@ func (x *FeedCheckpoint) String() string {
 func (*FeedCheckpoint) ProtoMessage() {}
 
 func (x *FeedCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +807,7 @@ func (x *FeedCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCheckpoint.ProtoReflect.Descriptor instead.
 func (*FeedCheckpoint) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedCheckpoint) GetTs() uint64 {
@@ -805,7 +850,7 @@ type FeedHeartbeat struct {
 
 func (x *FeedHeartbeat) Reset() {
 	*x = FeedHeartbeat{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +862,7 @@ func (x *FeedHeartbeat) String() string {
 func (*FeedHeartbeat) ProtoMessage() {}
 
 func (x *FeedHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +875,7 @@ func (x *FeedHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedHeartbeat.ProtoReflect.Descriptor instead.
 func (*FeedHeartbeat) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedHeartbeat) GetHeldBy() *FeedHeldBy {
@@ -861,7 +906,7 @@ type FeedHeldBy struct {
 
 func (x *FeedHeldBy) Reset() {
 	*x = FeedHeldBy{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +918,7 @@ func (x *FeedHeldBy) String() string {
 func (*FeedHeldBy) ProtoMessage() {}
 
 func (x *FeedHeldBy) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +931,7 @@ func (x *FeedHeldBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedHeldBy.ProtoReflect.Descriptor instead.
 func (*FeedHeldBy) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedHeldBy) GetRange() uint64 {
@@ -933,7 +978,7 @@ type FeedRefusal struct {
 
 func (x *FeedRefusal) Reset() {
 	*x = FeedRefusal{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +990,7 @@ func (x *FeedRefusal) String() string {
 func (*FeedRefusal) ProtoMessage() {}
 
 func (x *FeedRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1003,7 @@ func (x *FeedRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRefusal.ProtoReflect.Descriptor instead.
 func (*FeedRefusal) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedRefusal) GetCode() string {
@@ -1002,7 +1047,7 @@ type FeedDescribeRequest struct {
 
 func (x *FeedDescribeRequest) Reset() {
 	*x = FeedDescribeRequest{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1059,7 @@ func (x *FeedDescribeRequest) String() string {
 func (*FeedDescribeRequest) ProtoMessage() {}
 
 func (x *FeedDescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1072,7 @@ func (x *FeedDescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedDescribeRequest.ProtoReflect.Descriptor instead.
 func (*FeedDescribeRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedDescribeRequest) GetKeys() *FeedKeys {
@@ -1071,7 +1116,7 @@ type FeedNode struct {
 
 func (x *FeedNode) Reset() {
 	*x = FeedNode{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1128,7 @@ func (x *FeedNode) String() string {
 func (*FeedNode) ProtoMessage() {}
 
 func (x *FeedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1141,7 @@ func (x *FeedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedNode.ProtoReflect.Descriptor instead.
 func (*FeedNode) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedNode) GetAddress() string {
@@ -1149,7 +1194,7 @@ type FeedNowRequest struct {
 
 func (x *FeedNowRequest) Reset() {
 	*x = FeedNowRequest{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1206,7 @@ func (x *FeedNowRequest) String() string {
 func (*FeedNowRequest) ProtoMessage() {}
 
 func (x *FeedNowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1219,7 @@ func (x *FeedNowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedNowRequest.ProtoReflect.Descriptor instead.
 func (*FeedNowRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 type FeedNowResponse struct {
@@ -1186,7 +1231,7 @@ type FeedNowResponse struct {
 
 func (x *FeedNowResponse) Reset() {
 	*x = FeedNowResponse{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1243,7 @@ func (x *FeedNowResponse) String() string {
 func (*FeedNowResponse) ProtoMessage() {}
 
 func (x *FeedNowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1256,7 @@ func (x *FeedNowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedNowResponse.ProtoReflect.Descriptor instead.
 func (*FeedNowResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FeedNowResponse) GetTs() uint64 {
@@ -1240,7 +1285,7 @@ type FeedAuditRequest struct {
 
 func (x *FeedAuditRequest) Reset() {
 	*x = FeedAuditRequest{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1297,7 @@ func (x *FeedAuditRequest) String() string {
 func (*FeedAuditRequest) ProtoMessage() {}
 
 func (x *FeedAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1310,7 @@ func (x *FeedAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedAuditRequest.ProtoReflect.Descriptor instead.
 func (*FeedAuditRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FeedAuditRequest) GetFrom() uint64 {
@@ -1326,7 +1371,7 @@ type FeedAckRequest struct {
 
 func (x *FeedAckRequest) Reset() {
 	*x = FeedAckRequest{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1383,7 @@ func (x *FeedAckRequest) String() string {
 func (*FeedAckRequest) ProtoMessage() {}
 
 func (x *FeedAckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1396,7 @@ func (x *FeedAckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedAckRequest.ProtoReflect.Descriptor instead.
 func (*FeedAckRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FeedAckRequest) GetName() string {
@@ -1393,7 +1438,7 @@ type FeedConsumerName struct {
 
 func (x *FeedConsumerName) Reset() {
 	*x = FeedConsumerName{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1450,7 @@ func (x *FeedConsumerName) String() string {
 func (*FeedConsumerName) ProtoMessage() {}
 
 func (x *FeedConsumerName) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1463,7 @@ func (x *FeedConsumerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumerName.ProtoReflect.Descriptor instead.
 func (*FeedConsumerName) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedConsumerName) GetName() string {
@@ -1449,7 +1494,7 @@ type FeedConsumer struct {
 
 func (x *FeedConsumer) Reset() {
 	*x = FeedConsumer{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1506,7 @@ func (x *FeedConsumer) String() string {
 func (*FeedConsumer) ProtoMessage() {}
 
 func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1519,7 @@ func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumer.ProtoReflect.Descriptor instead.
 func (*FeedConsumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FeedConsumer) GetName() string {
@@ -1513,7 +1558,7 @@ type FeedListConsumersRequest struct {
 
 func (x *FeedListConsumersRequest) Reset() {
 	*x = FeedListConsumersRequest{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1570,7 @@ func (x *FeedListConsumersRequest) String() string {
 func (*FeedListConsumersRequest) ProtoMessage() {}
 
 func (x *FeedListConsumersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1583,7 @@ func (x *FeedListConsumersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedListConsumersRequest.ProtoReflect.Descriptor instead.
 func (*FeedListConsumersRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 type FeedConsumers struct {
@@ -1551,7 +1596,7 @@ type FeedConsumers struct {
 
 func (x *FeedConsumers) Reset() {
 	*x = FeedConsumers{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1608,7 @@ func (x *FeedConsumers) String() string {
 func (*FeedConsumers) ProtoMessage() {}
 
 func (x *FeedConsumers) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1621,7 @@ func (x *FeedConsumers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumers.ProtoReflect.Descriptor instead.
 func (*FeedConsumers) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FeedConsumers) GetConsumers() []*FeedConsumer {
@@ -1594,7 +1639,7 @@ type FeedDeleteConsumerResponse struct {
 
 func (x *FeedDeleteConsumerResponse) Reset() {
 	*x = FeedDeleteConsumerResponse{}
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1651,7 @@ func (x *FeedDeleteConsumerResponse) String() string {
 func (*FeedDeleteConsumerResponse) ProtoMessage() {}
 
 func (x *FeedDeleteConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1664,7 @@ func (x *FeedDeleteConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedDeleteConsumerResponse.ProtoReflect.Descriptor instead.
 func (*FeedDeleteConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{21}
+	return file_feed_proto_rawDescGZIP(), []int{22}
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1628,7 +1673,9 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\frangefeed.v1\x1a\rlineage.proto\x1a\n" +
-	"sink.proto\"5\n" +
+	"sink.proto\"#\n" +
+	"\aFeedIDs\x12\x18\n" +
+	"\acommits\x18\x01 \x01(\fR\acommits\"5\n" +
 	"\rFeedPartition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\rR\x02of\"\x89\x01\n" +
@@ -1763,12 +1810,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x18FeedListConsumersRequest\"I\n" +
 	"\rFeedConsumers\x128\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1a.rangefeed.v1.FeedConsumerR\tconsumers\"\x1c\n" +
-	"\x1aFeedDeleteConsumerResponse2\x97\x05\n" +
+	"\x1aFeedDeleteConsumerResponse2\xd1\x05\n" +
 	"\x04Feed\x12<\n" +
 	"\x04Read\x12\x19.rangefeed.v1.FeedRequest\x1a\x17.rangefeed.v1.FeedBatch0\x01\x12E\n" +
 	"\bDescribe\x12!.rangefeed.v1.FeedDescribeRequest\x1a\x16.rangefeed.v1.FeedNode\x12B\n" +
 	"\x03Now\x12\x1c.rangefeed.v1.FeedNowRequest\x1a\x1d.rangefeed.v1.FeedNowResponse\x12>\n" +
-	"\x05Audit\x12\x1e.rangefeed.v1.FeedAuditRequest\x1a\x15.rangefeed.v1.FeedSum\x12?\n" +
+	"\x05Audit\x12\x1e.rangefeed.v1.FeedAuditRequest\x1a\x15.rangefeed.v1.FeedSum\x128\n" +
+	"\aReadIDs\x12\x14.rangefeed.v1.Period\x1a\x15.rangefeed.v1.FeedIDs0\x01\x12?\n" +
 	"\x03Ack\x12\x1c.rangefeed.v1.FeedAckRequest\x1a\x1a.rangefeed.v1.FeedConsumer\x12T\n" +
 	"\rListConsumers\x12&.rangefeed.v1.FeedListConsumersRequest\x1a\x1b.rangefeed.v1.FeedConsumers\x12I\n" +
 	"\vGetConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a\x1a.rangefeed.v1.FeedConsumer\x12Z\n" +
@@ -1788,71 +1836,75 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_feed_proto_goTypes = []any{
-	(*FeedPartition)(nil),              // 0: rangefeed.v1.FeedPartition
-	(*FeedKeys)(nil),                   // 1: rangefeed.v1.FeedKeys
-	(*FeedRequest)(nil),                // 2: rangefeed.v1.FeedRequest
-	(*FeedBatch)(nil),                  // 3: rangefeed.v1.FeedBatch
-	(*FeedProgress)(nil),               // 4: rangefeed.v1.FeedProgress
-	(*FeedResume)(nil),                 // 5: rangefeed.v1.FeedResume
-	(*FeedSum)(nil),                    // 6: rangefeed.v1.FeedSum
-	(*FeedCheckpoint)(nil),             // 7: rangefeed.v1.FeedCheckpoint
-	(*FeedHeartbeat)(nil),              // 8: rangefeed.v1.FeedHeartbeat
-	(*FeedHeldBy)(nil),                 // 9: rangefeed.v1.FeedHeldBy
-	(*FeedRefusal)(nil),                // 10: rangefeed.v1.FeedRefusal
-	(*FeedDescribeRequest)(nil),        // 11: rangefeed.v1.FeedDescribeRequest
-	(*FeedNode)(nil),                   // 12: rangefeed.v1.FeedNode
-	(*FeedNowRequest)(nil),             // 13: rangefeed.v1.FeedNowRequest
-	(*FeedNowResponse)(nil),            // 14: rangefeed.v1.FeedNowResponse
-	(*FeedAuditRequest)(nil),           // 15: rangefeed.v1.FeedAuditRequest
-	(*FeedAckRequest)(nil),             // 16: rangefeed.v1.FeedAckRequest
-	(*FeedConsumerName)(nil),           // 17: rangefeed.v1.FeedConsumerName
-	(*FeedConsumer)(nil),               // 18: rangefeed.v1.FeedConsumer
-	(*FeedListConsumersRequest)(nil),   // 19: rangefeed.v1.FeedListConsumersRequest
-	(*FeedConsumers)(nil),              // 20: rangefeed.v1.FeedConsumers
-	(*FeedDeleteConsumerResponse)(nil), // 21: rangefeed.v1.FeedDeleteConsumerResponse
-	(*Loss)(nil),                       // 22: rangefeed.v1.Loss
-	(*SinkRun)(nil),                    // 23: rangefeed.v1.SinkRun
-	(*SinkReport)(nil),                 // 24: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),         // 25: rangefeed.v1.SinkReportResponse
+	(*FeedIDs)(nil),                    // 0: rangefeed.v1.FeedIDs
+	(*FeedPartition)(nil),              // 1: rangefeed.v1.FeedPartition
+	(*FeedKeys)(nil),                   // 2: rangefeed.v1.FeedKeys
+	(*FeedRequest)(nil),                // 3: rangefeed.v1.FeedRequest
+	(*FeedBatch)(nil),                  // 4: rangefeed.v1.FeedBatch
+	(*FeedProgress)(nil),               // 5: rangefeed.v1.FeedProgress
+	(*FeedResume)(nil),                 // 6: rangefeed.v1.FeedResume
+	(*FeedSum)(nil),                    // 7: rangefeed.v1.FeedSum
+	(*FeedCheckpoint)(nil),             // 8: rangefeed.v1.FeedCheckpoint
+	(*FeedHeartbeat)(nil),              // 9: rangefeed.v1.FeedHeartbeat
+	(*FeedHeldBy)(nil),                 // 10: rangefeed.v1.FeedHeldBy
+	(*FeedRefusal)(nil),                // 11: rangefeed.v1.FeedRefusal
+	(*FeedDescribeRequest)(nil),        // 12: rangefeed.v1.FeedDescribeRequest
+	(*FeedNode)(nil),                   // 13: rangefeed.v1.FeedNode
+	(*FeedNowRequest)(nil),             // 14: rangefeed.v1.FeedNowRequest
+	(*FeedNowResponse)(nil),            // 15: rangefeed.v1.FeedNowResponse
+	(*FeedAuditRequest)(nil),           // 16: rangefeed.v1.FeedAuditRequest
+	(*FeedAckRequest)(nil),             // 17: rangefeed.v1.FeedAckRequest
+	(*FeedConsumerName)(nil),           // 18: rangefeed.v1.FeedConsumerName
+	(*FeedConsumer)(nil),               // 19: rangefeed.v1.FeedConsumer
+	(*FeedListConsumersRequest)(nil),   // 20: rangefeed.v1.FeedListConsumersRequest
+	(*FeedConsumers)(nil),              // 21: rangefeed.v1.FeedConsumers
+	(*FeedDeleteConsumerResponse)(nil), // 22: rangefeed.v1.FeedDeleteConsumerResponse
+	(*Loss)(nil),                       // 23: rangefeed.v1.Loss
+	(*SinkRun)(nil),                    // 24: rangefeed.v1.SinkRun
+	(*Period)(nil),                     // 25: rangefeed.v1.Period
+	(*SinkReport)(nil),                 // 26: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),         // 27: rangefeed.v1.SinkReportResponse
 }
 var file_feed_proto_depIdxs = []int32{
-	0,  // 0: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
-	1,  // 1: rangefeed.v1.FeedRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	0,  // 2: rangefeed.v1.FeedRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	4,  // 3: rangefeed.v1.FeedBatch.progress:type_name -> rangefeed.v1.FeedProgress
-	7,  // 4: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
-	8,  // 5: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
-	6,  // 6: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
-	9,  // 7: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
-	22, // 8: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
-	1,  // 9: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	0,  // 10: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
-	1,  // 11: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	0,  // 12: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	23, // 13: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
-	18, // 14: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	2,  // 15: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	11, // 16: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	13, // 17: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	15, // 18: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	16, // 19: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	19, // 20: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	17, // 21: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	17, // 22: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	24, // 23: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	3,  // 24: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	12, // 25: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	14, // 26: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	6,  // 27: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	18, // 28: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	20, // 29: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	18, // 30: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	21, // 31: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	25, // 32: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
+	1,  // 0: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
+	2,  // 1: rangefeed.v1.FeedRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 2: rangefeed.v1.FeedRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	5,  // 3: rangefeed.v1.FeedBatch.progress:type_name -> rangefeed.v1.FeedProgress
+	8,  // 4: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
+	9,  // 5: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
+	7,  // 6: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
+	10, // 7: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
+	23, // 8: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
+	2,  // 9: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 10: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
+	2,  // 11: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 12: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	24, // 13: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
+	19, // 14: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	3,  // 15: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	12, // 16: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	14, // 17: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	16, // 18: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	25, // 19: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
+	17, // 20: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	20, // 21: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	18, // 22: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	18, // 23: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	26, // 24: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	4,  // 25: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	13, // 26: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	15, // 27: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	7,  // 28: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	0,  // 29: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
+	19, // 30: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	21, // 31: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	19, // 32: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	22, // 33: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	27, // 34: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1865,17 +1917,17 @@ func file_feed_proto_init() {
 	}
 	file_lineage_proto_init()
 	file_sink_proto_init()
-	file_feed_proto_msgTypes[2].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[3].OneofWrappers = []any{}
-	file_feed_proto_msgTypes[16].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[4].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[17].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

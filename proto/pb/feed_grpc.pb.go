@@ -25,6 +25,7 @@ const (
 	Feed_Describe_FullMethodName       = "/rangefeed.v1.Feed/Describe"
 	Feed_Now_FullMethodName            = "/rangefeed.v1.Feed/Now"
 	Feed_Audit_FullMethodName          = "/rangefeed.v1.Feed/Audit"
+	Feed_ReadIDs_FullMethodName        = "/rangefeed.v1.Feed/ReadIDs"
 	Feed_Ack_FullMethodName            = "/rangefeed.v1.Feed/Ack"
 	Feed_ListConsumers_FullMethodName  = "/rangefeed.v1.Feed/ListConsumers"
 	Feed_GetConsumer_FullMethodName    = "/rangefeed.v1.Feed/GetConsumer"
@@ -49,6 +50,8 @@ type FeedClient interface {
 	Now(ctx context.Context, in *FeedNowRequest, opts ...grpc.CallOption) (*FeedNowResponse, error)
 	// Audit has the stores count an interval's changes, without capture's log.
 	Audit(ctx context.Context, in *FeedAuditRequest, opts ...grpc.CallOption) (*FeedSum, error)
+	// ReadIDs gives the ids of the transactions that committed in a period, for a backup's log. The caller needs all keys.
+	ReadIDs(ctx context.Context, in *Period, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedIDs], error)
 	// Ack creates or advances a named consumer. Only its first can move one back.
 	Ack(ctx context.Context, in *FeedAckRequest, opts ...grpc.CallOption) (*FeedConsumer, error)
 	ListConsumers(ctx context.Context, in *FeedListConsumersRequest, opts ...grpc.CallOption) (*FeedConsumers, error)
@@ -114,6 +117,25 @@ func (c *feedClient) Audit(ctx context.Context, in *FeedAuditRequest, opts ...gr
 	}
 	return out, nil
 }
+
+func (c *feedClient) ReadIDs(ctx context.Context, in *Period, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedIDs], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Feed_ServiceDesc.Streams[1], Feed_ReadIDs_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Period, FeedIDs]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Feed_ReadIDsClient = grpc.ServerStreamingClient[FeedIDs]
 
 func (c *feedClient) Ack(ctx context.Context, in *FeedAckRequest, opts ...grpc.CallOption) (*FeedConsumer, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -182,6 +204,8 @@ type FeedServer interface {
 	Now(context.Context, *FeedNowRequest) (*FeedNowResponse, error)
 	// Audit has the stores count an interval's changes, without capture's log.
 	Audit(context.Context, *FeedAuditRequest) (*FeedSum, error)
+	// ReadIDs gives the ids of the transactions that committed in a period, for a backup's log. The caller needs all keys.
+	ReadIDs(*Period, grpc.ServerStreamingServer[FeedIDs]) error
 	// Ack creates or advances a named consumer. Only its first can move one back.
 	Ack(context.Context, *FeedAckRequest) (*FeedConsumer, error)
 	ListConsumers(context.Context, *FeedListConsumersRequest) (*FeedConsumers, error)
@@ -210,6 +234,9 @@ func (UnimplementedFeedServer) Now(context.Context, *FeedNowRequest) (*FeedNowRe
 }
 func (UnimplementedFeedServer) Audit(context.Context, *FeedAuditRequest) (*FeedSum, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Audit not implemented")
+}
+func (UnimplementedFeedServer) ReadIDs(*Period, grpc.ServerStreamingServer[FeedIDs]) error {
+	return status.Errorf(codes.Unimplemented, "method ReadIDs not implemented")
 }
 func (UnimplementedFeedServer) Ack(context.Context, *FeedAckRequest) (*FeedConsumer, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Ack not implemented")
@@ -311,6 +338,17 @@ func _Feed_Audit_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Feed_ReadIDs_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Period)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(FeedServer).ReadIDs(m, &grpc.GenericServerStream[Period, FeedIDs]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Feed_ReadIDsServer = grpc.ServerStreamingServer[FeedIDs]
 
 func _Feed_Ack_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FeedAckRequest)
@@ -446,6 +484,11 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Read",
 			Handler:       _Feed_Read_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadIDs",
+			Handler:       _Feed_ReadIDs_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -39,7 +39,8 @@ type Lineage struct {
 	// Present while the cluster is demoted.
 	Demotion *Demotion `protobuf:"bytes,6,opt,name=demotion,proto3" json:"demotion,omitempty"`
 	// Control may lack what sinks have reported up to this timestamp, to this cluster or to an ancestor.
-	SinksUnknownUntil uint64 `protobuf:"varint,20,opt,name=sinks_unknown_until,json=sinksUnknownUntil,proto3" json:"sinks_unknown_until,omitempty"`
+	SinksUnknownUntil uint64     `protobuf:"varint,20,opt,name=sinks_unknown_until,json=sinksUnknownUntil,proto3" json:"sinks_unknown_until,omitempty"`
+	Forgotten         *Forgotten `protobuf:"bytes,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -123,6 +124,139 @@ func (x *Lineage) GetSinksUnknownUntil() uint64 {
 	return 0
 }
 
+func (x *Lineage) GetForgotten() *Forgotten {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+// Forgotten is what the stores cannot tell of past transactions, although those lie above the horizon.
+type Forgotten struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A transaction that began up to this timestamp may have committed, though its anchor or primary has no record of that.
+	OutcomesUntil uint64 `protobuf:"varint,1,opt,name=outcomes_until,json=outcomesUntil,proto3" json:"outcomes_until,omitempty"`
+	// A commit in this time may have kept its writes, and lost its id.
+	Ids *Period `protobuf:"bytes,2,opt,name=ids,proto3" json:"ids,omitempty"`
+	// A commit up to this timestamp may have kept its id, and lost its writes.
+	WritesUntil uint64 `protobuf:"varint,3,opt,name=writes_until,json=writesUntil,proto3" json:"writes_until,omitempty"`
+	// For how long after its commit an id is owed.
+	RetentionMs   int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forgotten) Reset() {
+	*x = Forgotten{}
+	mi := &file_lineage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forgotten) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forgotten) ProtoMessage() {}
+
+func (x *Forgotten) ProtoReflect() protoreflect.Message {
+	mi := &file_lineage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
+func (*Forgotten) Descriptor() ([]byte, []int) {
+	return file_lineage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Forgotten) GetOutcomesUntil() uint64 {
+	if x != nil {
+		return x.OutcomesUntil
+	}
+	return 0
+}
+
+func (x *Forgotten) GetIds() *Period {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Forgotten) GetWritesUntil() uint64 {
+	if x != nil {
+		return x.WritesUntil
+	}
+	return 0
+}
+
+func (x *Forgotten) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+// A Period is the timestamps above from, and at or below until.
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         uint64                 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_lineage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_lineage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_lineage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Period) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Period) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // A Demotion ends a cluster's history, so that a standby can continue it.
 type Demotion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +272,7 @@ type Demotion struct {
 
 func (x *Demotion) Reset() {
 	*x = Demotion{}
-	mi := &file_lineage_proto_msgTypes[1]
+	mi := &file_lineage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +284,7 @@ func (x *Demotion) String() string {
 func (*Demotion) ProtoMessage() {}
 
 func (x *Demotion) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[1]
+	mi := &file_lineage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +297,7 @@ func (x *Demotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demotion.ProtoReflect.Descriptor instead.
 func (*Demotion) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{1}
+	return file_lineage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Demotion) GetFinal() uint64 {
@@ -210,7 +344,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_lineage_proto_msgTypes[2]
+	mi := &file_lineage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +356,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[2]
+	mi := &file_lineage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +369,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{2}
+	return file_lineage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ancestor) GetClusterId() uint64 {
@@ -284,7 +418,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_lineage_proto_msgTypes[3]
+	mi := &file_lineage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +430,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_lineage_proto_msgTypes[3]
+	mi := &file_lineage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +443,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_lineage_proto_rawDescGZIP(), []int{3}
+	return file_lineage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Loss) GetId() string {
@@ -351,7 +485,7 @@ var File_lineage_proto protoreflect.FileDescriptor
 
 const file_lineage_proto_rawDesc = "" +
 	"\n" +
-	"\rlineage.proto\x12\frangefeed.v1\"\xa9\x02\n" +
+	"\rlineage.proto\x12\frangefeed.v1\"\xe0\x02\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x124\n" +
@@ -361,7 +495,16 @@ const file_lineage_proto_rawDesc = "" +
 	"\vwritten_off\x18\x05 \x03(\x04R\n" +
 	"writtenOff\x122\n" +
 	"\bdemotion\x18\x06 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\x12.\n" +
-	"\x13sinks_unknown_until\x18\x14 \x01(\x04R\x11sinksUnknownUntil\"i\n" +
+	"\x13sinks_unknown_until\x18\x14 \x01(\x04R\x11sinksUnknownUntil\x125\n" +
+	"\tforgotten\x18\x1e \x01(\v2\x17.rangefeed.v1.ForgottenR\tforgotten\"\xa0\x01\n" +
+	"\tForgotten\x12%\n" +
+	"\x0eoutcomes_until\x18\x01 \x01(\x04R\routcomesUntil\x12&\n" +
+	"\x03ids\x18\x02 \x01(\v2\x14.rangefeed.v1.PeriodR\x03ids\x12!\n" +
+	"\fwrites_until\x18\x03 \x01(\x04R\vwritesUntil\x12!\n" +
+	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\"2\n" +
+	"\x06Period\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\"i\n" +
 	"\bDemotion\x12\x14\n" +
 	"\x05final\x18\x01 \x01(\x04R\x05final\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1f\n" +
@@ -393,22 +536,26 @@ func file_lineage_proto_rawDescGZIP() []byte {
 	return file_lineage_proto_rawDescData
 }
 
-var file_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_lineage_proto_goTypes = []any{
-	(*Lineage)(nil),  // 0: rangefeed.v1.Lineage
-	(*Demotion)(nil), // 1: rangefeed.v1.Demotion
-	(*Ancestor)(nil), // 2: rangefeed.v1.Ancestor
-	(*Loss)(nil),     // 3: rangefeed.v1.Loss
+	(*Lineage)(nil),   // 0: rangefeed.v1.Lineage
+	(*Forgotten)(nil), // 1: rangefeed.v1.Forgotten
+	(*Period)(nil),    // 2: rangefeed.v1.Period
+	(*Demotion)(nil),  // 3: rangefeed.v1.Demotion
+	(*Ancestor)(nil),  // 4: rangefeed.v1.Ancestor
+	(*Loss)(nil),      // 5: rangefeed.v1.Loss
 }
 var file_lineage_proto_depIdxs = []int32{
-	2, // 0: rangefeed.v1.Lineage.ancestors:type_name -> rangefeed.v1.Ancestor
-	3, // 1: rangefeed.v1.Lineage.losses:type_name -> rangefeed.v1.Loss
-	1, // 2: rangefeed.v1.Lineage.demotion:type_name -> rangefeed.v1.Demotion
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: rangefeed.v1.Lineage.ancestors:type_name -> rangefeed.v1.Ancestor
+	5, // 1: rangefeed.v1.Lineage.losses:type_name -> rangefeed.v1.Loss
+	3, // 2: rangefeed.v1.Lineage.demotion:type_name -> rangefeed.v1.Demotion
+	1, // 3: rangefeed.v1.Lineage.forgotten:type_name -> rangefeed.v1.Forgotten
+	2, // 4: rangefeed.v1.Forgotten.ids:type_name -> rangefeed.v1.Period
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_lineage_proto_init() }
@@ -422,7 +569,7 @@ func file_lineage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineage_proto_rawDesc), len(file_lineage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,7 +79,7 @@ func (x ArchiveHandover_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArchiveHandover_Step.Descriptor instead.
 func (ArchiveHandover_Step) EnumDescriptor() ([]byte, []int) {
-	return file_standby_proto_rawDescGZIP(), []int{4, 0}
+	return file_standby_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // StandbyRecord is the part of a RestoreRecord that makes the restore follow the log.
@@ -100,8 +100,10 @@ type StandbyRecord struct {
 	// Why it has stopped following, if that is known.
 	Obstacle string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// A promotion has fixed the restore's at. It is lossless if the parent was demoted at that timestamp.
-	Sealed        bool `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Lossless      bool `protobuf:"varint,9,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	Sealed   bool `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Lossless bool `protobuf:"varint,9,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	// Absent until some have been looked for.
+	Ids           *LoadedIDs `protobuf:"bytes,10,opt,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,76 @@ func (x *StandbyRecord) GetLossless() bool {
 	return false
 }
 
+func (x *StandbyRecord) GetIds() *LoadedIDs {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// LoadedIDs says which transactions' ids are on any disks that control admits.
+type LoadedIDs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log has been searched for them up to here.
+	Searched uint64 `protobuf:"varint,1,opt,name=searched,proto3" json:"searched,omitempty"`
+	// All up to this timestamp are loaded, but for those of the commits in lost.
+	Until         uint64  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Lost          *Period `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadedIDs) Reset() {
+	*x = LoadedIDs{}
+	mi := &file_standby_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadedIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadedIDs) ProtoMessage() {}
+
+func (x *LoadedIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_standby_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadedIDs.ProtoReflect.Descriptor instead.
+func (*LoadedIDs) Descriptor() ([]byte, []int) {
+	return file_standby_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LoadedIDs) GetSearched() uint64 {
+	if x != nil {
+		return x.Searched
+	}
+	return 0
+}
+
+func (x *LoadedIDs) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *LoadedIDs) GetLost() *Period {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 // A LogPoint is a timestamp, and the sum of the log from the backup up to there.
 type LogPoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -210,7 +282,7 @@ type LogPoint struct {
 
 func (x *LogPoint) Reset() {
 	*x = LogPoint{}
-	mi := &file_standby_proto_msgTypes[1]
+	mi := &file_standby_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +294,7 @@ func (x *LogPoint) String() string {
 func (*LogPoint) ProtoMessage() {}
 
 func (x *LogPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_standby_proto_msgTypes[1]
+	mi := &file_standby_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +307,7 @@ func (x *LogPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPoint.ProtoReflect.Descriptor instead.
 func (*LogPoint) Descriptor() ([]byte, []int) {
-	return file_standby_proto_rawDescGZIP(), []int{1}
+	return file_standby_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogPoint) GetTs() uint64 {
@@ -264,7 +336,7 @@ type LogTimeline struct {
 
 func (x *LogTimeline) Reset() {
 	*x = LogTimeline{}
-	mi := &file_standby_proto_msgTypes[2]
+	mi := &file_standby_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +348,7 @@ func (x *LogTimeline) String() string {
 func (*LogTimeline) ProtoMessage() {}
 
 func (x *LogTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_standby_proto_msgTypes[2]
+	mi := &file_standby_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +361,7 @@ func (x *LogTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTimeline.ProtoReflect.Descriptor instead.
 func (*LogTimeline) Descriptor() ([]byte, []int) {
-	return file_standby_proto_rawDescGZIP(), []int{2}
+	return file_standby_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogTimeline) GetId() uint64 {
@@ -332,7 +404,7 @@ type ArchiveStandby struct {
 
 func (x *ArchiveStandby) Reset() {
 	*x = ArchiveStandby{}
-	mi := &file_standby_proto_msgTypes[3]
+	mi := &file_standby_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +416,7 @@ func (x *ArchiveStandby) String() string {
 func (*ArchiveStandby) ProtoMessage() {}
 
 func (x *ArchiveStandby) ProtoReflect() protoreflect.Message {
-	mi := &file_standby_proto_msgTypes[3]
+	mi := &file_standby_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +429,7 @@ func (x *ArchiveStandby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStandby.ProtoReflect.Descriptor instead.
 func (*ArchiveStandby) Descriptor() ([]byte, []int) {
-	return file_standby_proto_rawDescGZIP(), []int{3}
+	return file_standby_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveStandby) GetCluster() uint64 {
@@ -414,7 +486,7 @@ type ArchiveHandover struct {
 
 func (x *ArchiveHandover) Reset() {
 	*x = ArchiveHandover{}
-	mi := &file_standby_proto_msgTypes[4]
+	mi := &file_standby_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +498,7 @@ func (x *ArchiveHandover) String() string {
 func (*ArchiveHandover) ProtoMessage() {}
 
 func (x *ArchiveHandover) ProtoReflect() protoreflect.Message {
-	mi := &file_standby_proto_msgTypes[4]
+	mi := &file_standby_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +511,7 @@ func (x *ArchiveHandover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveHandover.ProtoReflect.Descriptor instead.
 func (*ArchiveHandover) Descriptor() ([]byte, []int) {
-	return file_standby_proto_rawDescGZIP(), []int{4}
+	return file_standby_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchiveHandover) GetStep() ArchiveHandover_Step {
@@ -467,7 +539,7 @@ var File_standby_proto protoreflect.FileDescriptor
 
 const file_standby_proto_rawDesc = "" +
 	"\n" +
-	"\rstandby.proto\x12\frangefeed.v1\x1a\rarchive.proto\"\xc9\x02\n" +
+	"\rstandby.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\"\xf4\x02\n" +
 	"\rStandbyRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1f\n" +
@@ -478,7 +550,13 @@ const file_standby_proto_rawDesc = "" +
 	"\ttimelines\x18\x06 \x03(\v2\x19.rangefeed.v1.LogTimelineR\ttimelines\x12\x1a\n" +
 	"\bobstacle\x18\a \x01(\tR\bobstacle\x12\x16\n" +
 	"\x06sealed\x18\b \x01(\bR\x06sealed\x12\x1a\n" +
-	"\blossless\x18\t \x01(\bR\blossless\"F\n" +
+	"\blossless\x18\t \x01(\bR\blossless\x12)\n" +
+	"\x03ids\x18\n" +
+	" \x01(\v2\x17.rangefeed.v1.LoadedIDsR\x03ids\"g\n" +
+	"\tLoadedIDs\x12\x1a\n" +
+	"\bsearched\x18\x01 \x01(\x04R\bsearched\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\x12(\n" +
+	"\x04lost\x18\x03 \x01(\v2\x14.rangefeed.v1.PeriodR\x04lost\"F\n" +
 	"\bLogPoint\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12*\n" +
 	"\x03sum\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\"G\n" +
@@ -518,29 +596,33 @@ func file_standby_proto_rawDescGZIP() []byte {
 }
 
 var file_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_standby_proto_goTypes = []any{
 	(ArchiveHandover_Step)(0), // 0: rangefeed.v1.ArchiveHandover.Step
 	(*StandbyRecord)(nil),     // 1: rangefeed.v1.StandbyRecord
-	(*LogPoint)(nil),          // 2: rangefeed.v1.LogPoint
-	(*LogTimeline)(nil),       // 3: rangefeed.v1.LogTimeline
-	(*ArchiveStandby)(nil),    // 4: rangefeed.v1.ArchiveStandby
-	(*ArchiveHandover)(nil),   // 5: rangefeed.v1.ArchiveHandover
-	(*ArchiveSum)(nil),        // 6: rangefeed.v1.ArchiveSum
-	(*ArchiveOrigin)(nil),     // 7: rangefeed.v1.ArchiveOrigin
+	(*LoadedIDs)(nil),         // 2: rangefeed.v1.LoadedIDs
+	(*LogPoint)(nil),          // 3: rangefeed.v1.LogPoint
+	(*LogTimeline)(nil),       // 4: rangefeed.v1.LogTimeline
+	(*ArchiveStandby)(nil),    // 5: rangefeed.v1.ArchiveStandby
+	(*ArchiveHandover)(nil),   // 6: rangefeed.v1.ArchiveHandover
+	(*Period)(nil),            // 7: rangefeed.v1.Period
+	(*ArchiveSum)(nil),        // 8: rangefeed.v1.ArchiveSum
+	(*ArchiveOrigin)(nil),     // 9: rangefeed.v1.ArchiveOrigin
 }
 var file_standby_proto_depIdxs = []int32{
-	2, // 0: rangefeed.v1.StandbyRecord.reached:type_name -> rangefeed.v1.LogPoint
-	2, // 1: rangefeed.v1.StandbyRecord.proven:type_name -> rangefeed.v1.LogPoint
-	3, // 2: rangefeed.v1.StandbyRecord.timelines:type_name -> rangefeed.v1.LogTimeline
-	6, // 3: rangefeed.v1.LogPoint.sum:type_name -> rangefeed.v1.ArchiveSum
-	0, // 4: rangefeed.v1.ArchiveHandover.step:type_name -> rangefeed.v1.ArchiveHandover.Step
-	7, // 5: rangefeed.v1.ArchiveHandover.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: rangefeed.v1.StandbyRecord.reached:type_name -> rangefeed.v1.LogPoint
+	3, // 1: rangefeed.v1.StandbyRecord.proven:type_name -> rangefeed.v1.LogPoint
+	4, // 2: rangefeed.v1.StandbyRecord.timelines:type_name -> rangefeed.v1.LogTimeline
+	2, // 3: rangefeed.v1.StandbyRecord.ids:type_name -> rangefeed.v1.LoadedIDs
+	7, // 4: rangefeed.v1.LoadedIDs.lost:type_name -> rangefeed.v1.Period
+	8, // 5: rangefeed.v1.LogPoint.sum:type_name -> rangefeed.v1.ArchiveSum
+	0, // 6: rangefeed.v1.ArchiveHandover.step:type_name -> rangefeed.v1.ArchiveHandover.Step
+	9, // 7: rangefeed.v1.ArchiveHandover.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_standby_proto_init() }
@@ -549,13 +631,14 @@ func file_standby_proto_init() {
 		return
 	}
 	file_archive_proto_init()
+	file_lineage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_standby_proto_rawDesc), len(file_standby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

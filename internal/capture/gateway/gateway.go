@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
 )
@@ -34,6 +35,7 @@ const (
 type Gateway struct {
 	cfg     kv.Config
 	cluster func() uint64
+	history *backfill.Client
 	// Requests of up to minRequestBytes have room of their own, so that they never wait behind slow uploads.
 	smallRoom, largeRoom *semaphore.Weighted
 
@@ -42,8 +44,9 @@ type Gateway struct {
 }
 
 // New adds the routes to a node. cluster returns the id of the node's cluster, which a restore changes.
-func New(n *node.Node, control []string, cluster func() uint64) *Gateway {
+func New(n *node.Node, control []string, cluster func() uint64, history *backfill.Client) *Gateway {
 	g := newGateway(control, cluster)
+	g.history = history
 	if n.Certs != nil {
 		g.cfg.CA, g.cfg.Cert, g.cfg.Key = n.Certs.Files()
 	}
@@ -147,7 +150,7 @@ func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	ts, err := t.run(r.Context(), db)
+	ts, err := t.run(r.Context(), db, g.history)
 	if _, unknown := errors.AsType[*kv.UnknownError](err); unknown {
 		if t.marker != nil {
 			return httpapi.Unavailable("%v; send it again with the same id", err)

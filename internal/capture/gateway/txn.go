@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 )
@@ -95,18 +96,21 @@ func conditionFailed(format string, args ...any) error {
 }
 
 // run returns the commit timestamp, which is that of the first request if this one repeats its id.
-func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
+func (t txn) run(ctx context.Context, db *kv.DB, history *backfill.Client) (kv.Timestamp, error) {
 	if t.marker == nil && len(t.conditions) == 0 {
 		return db.Write(ctx, t.writes...)
 	}
 	var first kv.Timestamp
+	var doubt *kv.ForgottenError
 	var failure error
 	ts, err := db.Update(ctx, func(tx *kv.Txn) (err error) {
 		if t.marker != nil {
-			if first, err = tx.Once(ctx, t.marker); err != nil {
+			if first, doubt, err = once(ctx, tx, t.marker); err != nil {
 				return err
 			} else if first != 0 {
 				return t.firstAnswer(ctx, tx, first)
+			} else if err := t.dispel(ctx, history, doubt); err != nil {
+				return err
 			}
 			if err := errors.Join(tx.Lock(t.outcomeMarker(requestSuffix)), tx.Lock(t.requestMarker())); err != nil {
 				return err
@@ -124,7 +128,7 @@ func (t txn) run(ctx context.Context, db *kv.DB) (kv.Timestamp, error) {
 	})
 	switch {
 	case errors.Is(err, errAnswered):
-		return first, nil
+		return first, t.dispel(ctx, history, doubt)
 	case err != nil:
 		return 0, err
 	}
@@ -148,10 +152,10 @@ func (t txn) requestMarker() []byte {
 
 // checkSame refuses a request that is not the one which committed this id's marker.
 func (t txn) checkSame(ctx context.Context, tx *kv.Txn, first kv.Timestamp) error {
-	if ts, err := tx.Once(ctx, t.requestMarker()); err != nil || ts == first {
+	if ts, _, err := once(ctx, tx, t.requestMarker()); err != nil || ts == first {
 		return err
 	}
-	if ts, err := tx.Once(ctx, t.outcomeMarker(requestSuffix)); err != nil || ts != first {
+	if ts, _, err := once(ctx, tx, t.outcomeMarker(requestSuffix)); err != nil || ts != first {
 		return err
 	}
 	return httpapi.Errorf(http.StatusUnprocessableEntity, "refused",
@@ -164,10 +168,10 @@ func (t txn) firstAnswer(ctx context.Context, tx *kv.Txn, first kv.Timestamp) er
 	if err := t.checkSame(ctx, tx, first); err != nil {
 		return err
 	}
-	if ts, err := tx.Once(ctx, t.outcomeMarker(writtenSuffix)); err != nil || ts == first {
+	if ts, _, err := once(ctx, tx, t.outcomeMarker(writtenSuffix)); err != nil || ts == first {
 		return cmp.Or(err, errAnswered)
 	}
-	if ts, err := tx.Once(ctx, t.outcomeMarker(failedSuffix)); err != nil || ts == first {
+	if ts, _, err := once(ctx, tx, t.outcomeMarker(failedSuffix)); err != nil || ts == first {
 		return cmp.Or(err, conditionFailed("a condition did not hold when this id was first sent"))
 	}
 	return httpapi.Unavailable("this id was used before, and the horizon has just passed its outcome; if you send it again, it counts as new")

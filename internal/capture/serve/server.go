@@ -125,6 +125,8 @@ const (
 	// maxListings bounds the lists of consumers that are fetched at once. Each is of all
 	// consumers, up to a megabyte here and on control, however few its caller may see.
 	maxListings = 4
+	// maxIDReads bounds the calls of ReadIDs at once. A backup's log makes one at a time.
+	maxIDReads = 16
 	// maxAbridgedScans bounds the positions that are checked by a scan at once. Each holds up to 2 MiB.
 	// A made-up position can make one as long as it likes, so no caller may have them all.
 	maxAbridgedScans, maxAbridgedScansPerCaller = 4, 1
@@ -144,6 +146,7 @@ type Server struct {
 	recounts *recounts
 	lease    *lease
 	listings *semaphore.Weighted
+	idReads  *semaphore.Weighted
 	readers  *readers
 	metrics  metrics
 
@@ -185,6 +188,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		recounts: newRecounts(cfg.RecountPatience),
 		lease:    newLease(cfg.Control, cfg.ControlTimeout),
 		listings: semaphore.NewWeighted(maxListings),
+		idReads:  semaphore.NewWeighted(maxIDReads),
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 
 		wideGathers:   semaphore.NewWeighted(maxWideGathers),

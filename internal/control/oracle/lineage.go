@@ -29,6 +29,10 @@ type Break struct {
 	Heritage *pb.Lineage
 	// HasSinks says that control has the parent's last record of the sinks. Any other new parent makes that record unknown.
 	HasSinks bool
+	// LostIDs, if set, says that the stores were filled from a backup and its log, and lack the ids of the commits in that period.
+	LostIDs *pb.Period
+	// GiveUpIDs makes the ids that the cluster may have lost count as new.
+	GiveUpIDs bool
 	// Fill closes the stores to clients, until a later break gives the cluster a parent.
 	Fill bool
 	// OfRanges says that the loss is of some ranges only, and WriteOff lists the stores that are given up for good.
@@ -103,6 +107,9 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 		if b.Cause != "" {
 			lineage = lineage.Lose(&pb.Loss{Id: timeline.LossID(next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause, OfRanges: b.OfRanges}, horizon)
 		}
+		if lineage = lineage.Forget(o.forgottenBy(b, end), end); b.GiveUpIDs {
+			lineage = lineage.GiveUpIDs()
+		}
 		r.Timelines, r.Lineage = timelines.Trim(horizon).Begin(next, end).From(end+1), lineage.Lineage
 		return nil
 	})
@@ -111,6 +118,18 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 		now, err = o.NextForNode(ctx, 1)
 	}
 	return err
+}
+
+// forgottenBy returns what the stores cannot tell after a break that ends at end, or nil. A copy of all directories keeps each record with its writes.
+func (o *Oracle) forgottenBy(b Break, end timestamp.TS) *pb.Forgotten {
+	f := &pb.Forgotten{OutcomesUntil: uint64(end), Ids: b.LostIDs, RetentionMs: o.cfg.Retention.Milliseconds()}
+	switch {
+	case b.OfRanges:
+		f.Ids, f.WritesUntil = &pb.Period{Until: uint64(end)}, uint64(end)
+	case b.LostIDs == nil:
+		return nil
+	}
+	return f
 }
 
 // Final returns the end of the cluster's history, or 0 unless it is demoted. Only the holder knows. It learns

@@ -12,8 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -30,6 +33,7 @@ const maxUploads = 3
 type destination struct {
 	to   *archive.Archive
 	feed *client.Client
+	log  *slog.Logger
 }
 
 // Needs implements sink.Destination.
@@ -41,6 +45,7 @@ func (d destination) Needs() sink.Needs {
 // Open implements sink.Destination.
 func (d destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
 	w := &writer{destination: d, session: s, slot: archive.Slot{Log: s.Name, Partition: s.Partition.Index}, open: &archive.Builder{}}
+	w.warnings.Interval = time.Minute
 	w.uploads.SetLimit(maxUploads)
 	stored, last, err := w.readProgress(ctx, w.slot)
 	if err == nil {
@@ -59,10 +64,12 @@ func (d destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sin
 
 type writer struct {
 	destination
-	session sink.Session
-	slot    archive.Slot
-	number  uint64           // Of the next segment.
-	reached client.Timestamp // Where the last one ends, or 0.
+	session  sink.Session
+	slot     archive.Slot
+	number   uint64           // Of the next segment.
+	reached  client.Timestamp // Where the last one ends, or 0.
+	idsUntil client.Timestamp // Where its ids end, or 0.
+	warnings rate.Sometimes
 	// The location has been checked against this cluster and this timeline.
 	cluster, timeline uint64
 
@@ -92,6 +99,9 @@ func (w *writer) readProgress(ctx context.Context, slot archive.Slot) (p sink.Pr
 	}
 	if err := json.Unmarshal(last.Progress, &p); err != nil {
 		return p, 0, sink.Fatal(fmt.Errorf("read the progress in segment %d: %w", number, err))
+	}
+	if slot == w.slot {
+		w.idsUntil = client.Timestamp(last.Ids.GetUntil())
 	}
 	return p, number, nil
 }
@@ -164,14 +174,19 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err != nil {
 		return err
 	}
+	ids, err := w.writeIDs(ctx, p.Checkpoint)
+	if err != nil {
+		return err
+	}
 	segment := &archive.Segment{
 		Cluster: cluster, Partition: w.slot.Partition, Partitions: w.session.Partition.Of,
-		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress,
+		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress, Ids: ids,
 	}
 	if err := w.to.AppendSegment(ctx, w.slot, w.number, segment); err != nil {
 		return fmt.Errorf("create segment %d: %w", w.number, err)
 	}
 	w.cluster, w.timeline, w.number, w.reached, w.files = cluster, timeline, w.number+1, p.Checkpoint, nil
+	w.idsUntil = client.Timestamp(ids.Until)
 	return w.to.NoteEnd(ctx, w.slot, segment)
 }
 

@@ -22,7 +22,7 @@ func Run(ctx context.Context, feed *client.Client, to *archive.Archive, cfg sink
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	err := prepare(ctx, feed, to, &cfg)
 	if err == nil {
-		err = sink.Run(ctx, feed, destination{to, feed}, cfg)
+		err = sink.Run(ctx, feed, destination{to, feed, cfg.Log}, cfg)
 	}
 	return explainGap(err)
 }

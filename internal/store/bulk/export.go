@@ -25,6 +25,15 @@ const (
 
 // Export implements pb.BulkServer.
 func (s *Server) Export(ctx context.Context, req *pb.ExportRequest) (*pb.ArchiveRows, error) {
+	return s.export(ctx, req, pb.HistoryRequest_KIND_ROWS)
+}
+
+// ExportIDs implements pb.BulkServer.
+func (s *Server) ExportIDs(ctx context.Context, req *pb.ExportRequest) (*pb.ArchiveRows, error) {
+	return s.export(ctx, req, pb.HistoryRequest_KIND_IDS)
+}
+
+func (s *Server) export(ctx context.Context, req *pb.ExportRequest, kind pb.HistoryRequest_Kind) (*pb.ArchiveRows, error) {
 	sp, ts := span.Span{Start: req.Start, End: req.End}, timestamp.TS(req.Ts)
 	if sp.Empty() || req.BytesPerSecond == 0 {
 		return nil, status.Error(codes.InvalidArgument, "an export needs some keys and a rate")
@@ -37,7 +46,14 @@ func (s *Server) Export(ctx context.Context, req *pb.ExportRequest) (*pb.Archive
 		return nil, err
 	}
 	// This shows that the path means the same here as it does to the command, before anything is written to it.
-	if _, err := to.Origin(ctx, ts); err != nil {
+	write := to.WriteRows
+	if req.OfDemotion {
+		write = to.WriteCarried
+		_, err = to.Cluster(ctx)
+	} else {
+		_, err = to.Origin(ctx, ts)
+	}
+	if err != nil {
 		return nil, locationError(err)
 	}
 	if err := s.files.Acquire(ctx, 1); err != nil {
@@ -49,7 +65,7 @@ func (s *Server) Export(ctx context.Context, req *pb.ExportRequest) (*pb.Archive
 	var rows archive.Builder
 	fileBytes := int(min(req.BytesPerSecond, archive.FileBytes/fileSeconds) * fileSeconds)
 	read := &pb.HistoryRequest{
-		Target: req.Target, Kind: pb.HistoryRequest_KIND_ROWS, Until: req.Ts,
+		Target: req.Target, Kind: kind, Until: req.Ts,
 		Parts: []*pb.HistoryPart{{Start: sp.Start, End: sp.End}}, MaxBytes: uint32(min(stepBytes, fileBytes)),
 	}
 	for len(read.Parts) > 0 && rows.RawBytes() < fileBytes && rows.HeldBytes() < maxHeldBytes {
@@ -68,9 +84,9 @@ func (s *Server) Export(ctx context.Context, req *pb.ExportRequest) (*pb.Archive
 			}
 		}
 	}
-	if len(read.Parts) > 0 { // Rows are read in order, with no gap.
+	if len(read.Parts) > 0 { // Rows are read in order, with no gap. Some later ids may be exported twice.
 		sp.End = read.Parts[0].Start
 	}
-	written, err := to.WriteRows(ctx, ts, sp, &rows)
+	written, err := write(ctx, ts, sp, &rows)
 	return written, locationError(err)
 }

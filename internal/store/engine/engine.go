@@ -30,12 +30,15 @@ const (
 // VersionSuffixBytes is the length of that ending.
 const VersionSuffixBytes = 17
 
+// TimedMarker is the kind of marker that can be looked for by its time. A marker's ending is its kind, its timestamp and 8 bytes more.
+const TimedMarker = 4
+
 // Bounds select keys from Lower, inclusive, to Upper, exclusive.
 type Bounds struct {
 	Lower, Upper []byte
 	// When Until is not zero, the iterator may skip, without reading them,
 	// versions whose timestamp is not above After and at or below Until. The bounds
-	// must then hold nothing but versions.
+	// must then hold nothing but versions, or nothing but markers. Of those, it may also skip all but the timed ones.
 	After, Until timestamp.TS
 }
 
@@ -138,4 +141,13 @@ func versionTS(key []byte) (timestamp.TS, bool) {
 		return 0, false
 	}
 	return timestamp.TS(binary.BigEndian.Uint64(key[len(key)-VersionSuffixBytes:])), true
+}
+
+// markerTS returns a timed marker's timestamp, and false for any other key.
+func markerTS(key []byte) (timestamp.TS, bool) {
+	end := len(key) - VersionSuffixBytes
+	if end <= 0 || key[0] != MarkerPrefix || key[end] != TimedMarker {
+		return 0, false
+	}
+	return timestamp.TS(binary.BigEndian.Uint64(key[end+1:])), true
 }

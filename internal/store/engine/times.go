@@ -22,7 +22,9 @@ import (
 // ruled out by their first run, however many older ones they have.
 const (
 	timesProperty = "rangefeed.times.v2"
-	tickBits      = timestamp.LogicalBits + 8 // A tick is 256 ms.
+	// markerTimesProperty is the same for timed markers. A table without it is read whole.
+	markerTimesProperty = "rangefeed.marker-times.v1"
+	tickBits            = timestamp.LogicalBits + 8 // A tick is 256 ms.
 	// maxRuns is exact for a block of 250-byte values, and adds 1% to a table.
 	maxRuns = 32
 	// maxIndexRuns is for an index block, which stands for about 2 MB of versions.
@@ -61,19 +63,35 @@ func (r run) append(buf []byte, newer run) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buf, head<<1|1), r.last-r.first)
 }
 
+// A timesKind says whose times are meant. The zero value is for versions.
+type timesKind struct{ ofMarkers bool }
+
+func (k timesKind) Name() string {
+	if k.ofMarkers {
+		return markerTimesProperty
+	}
+	return timesProperty
+}
+
+func (k timesKind) timeOf(key []byte) (timestamp.TS, bool) {
+	if k.ofMarkers {
+		return markerTS(key)
+	}
+	return versionTS(key)
+}
+
 // timesCollector implements sstable.BlockPropertyCollector. A table holds too
 // many versions to have gaps worth noting, and gets one run.
 type timesCollector struct {
+	timesKind
 	// The ticks of the current data block, of the last finished one, and of the current index block.
 	block, finished, index []uint64
 	gaps                   []float64
 	table                  run
 }
 
-func (*timesCollector) Name() string { return timesProperty }
-
 func (c *timesCollector) AddPointKey(key sstable.InternalKey, _ []byte) error {
-	if ts, ok := versionTS(key.UserKey); ok {
+	if ts, ok := c.timeOf(key.UserKey); ok {
 		c.block = append(c.block, uint64(ts>>tickBits))
 	}
 	return nil
@@ -135,13 +153,14 @@ func (*timesCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
 }
 
 // timesFilter implements pebble.BlockPropertyFilter for one window of ticks.
-type timesFilter struct{ first, last uint64 }
-
-func newTimesFilter(after, until timestamp.TS) timesFilter {
-	return timesFilter{uint64(after >> tickBits), uint64(until >> tickBits)}
+type timesFilter struct {
+	timesKind
+	first, last uint64
 }
 
-func (timesFilter) Name() string { return timesProperty }
+func newTimesFilter(after, until timestamp.TS) timesFilter {
+	return timesFilter{first: uint64(after >> tickBits), last: uint64(until >> tickBits)}
+}
 
 func (f timesFilter) Intersects(runs []byte) (bool, error) {
 	for newer := (run{}); len(runs) > 0; {

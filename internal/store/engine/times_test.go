@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -112,5 +113,26 @@ func BenchmarkTimesOfABlock(b *testing.B) {
 		if i%(30*256) == 0 {
 			buf, _ = c.FinishIndexBlock(buf[:0])
 		}
+	}
+}
+
+func TestASearchForRecentMarkersFindsThemAndSkipsMostOthers(t *testing.T) {
+	const markers, recent = 20_000, 1234
+	e := open(t, vfs.NewMem())
+	for i := range uint64(markers) {
+		key := binary.BigEndian.AppendUint64([]byte{MarkerPrefix}, i)
+		e.Set(append(binary.BigEndian.AppendUint64(append(key, TimedMarker), i<<tickBits), make([]byte, 8)...), nil)
+	}
+	e.Sync()()
+	check(t, e.DB().Flush())
+	b := Prefixed(MarkerPrefix)
+	b.After, b.Until = recent<<tickBits-1, recent<<tickBits
+	it, seen, found := e.Iter(b), 0, false
+	for ok := it.First(); ok; ok = it.Next() {
+		ts, _ := markerTS(it.Key())
+		seen, found = seen+1, found || ts == b.Until
+	}
+	if check(t, it.Close()); !found || seen > markers/4 {
+		t.Errorf("the search has read %d markers, and found the recent one: %t", seen, found)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -49,6 +50,8 @@ type Config struct {
 	Cluster, Store uint64
 	// Timeline returns the id of the store's current timeline.
 	Timeline func() uint64
+	// Backup returns [timeline.Lineage.Backup]. Only reads of ids need it.
+	Backup func() timestamp.TS
 	// Budget is shared with the store's other scans.
 	Budget *scan.Budget
 }
@@ -121,6 +124,11 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 	}
 	r := &read{budget: s.cfg.Budget, req: req, resp: &pb.HistoryResponse{}, from: timestamp.TS(req.GetFrom()), until: timestamp.TS(req.GetUntil())}
 	admit := s.cfg.Budget.Gentle
+	if r.ids() {
+		if r.backup = s.cfg.Backup(); time.Since(r.from.Time()) < recentAge { // A backup's log waits for these.
+			admit = s.admitRecent
+		}
+	}
 	if r.rows() {
 		want := scan.Want{Partition: r.partition(), AsOf: mvcc.AsOf{TS: r.until, WrittenBy: r.until}, Allowance: r.allowance()}
 		if kind == pb.HistoryRequest_KIND_UNCHANGED_ROWS {
@@ -157,6 +165,7 @@ type read struct {
 	req         *pb.HistoryRequest
 	resp        *pb.HistoryResponse
 	from, until timestamp.TS
+	backup      timestamp.TS // Of a read of ids.
 	leg         *scan.Leg    // Of a read of rows.
 	ready       []scan.Part  // Led, resolved, and not known to be empty.
 	resolved    timestamp.TS // Of the first of those.
@@ -199,6 +208,9 @@ func (r *read) plan(ranges Ranges) {
 
 func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 	kept := r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM || r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_CHANGES
+	if r.ids() {
+		r.from = max(r.from, horizon)
+	}
 	if r.from < horizon && !kept {
 		r.resp = &pb.HistoryResponse{Horizon: uint64(horizon)}
 		return nil
@@ -279,6 +291,8 @@ func (r *read) rows() bool {
 	return r.req.GetKind() == pb.HistoryRequest_KIND_ROWS || r.req.GetKind() == pb.HistoryRequest_KIND_UNCHANGED_ROWS
 }
 
+func (r *read) ids() bool { return r.req.GetKind() == pb.HistoryRequest_KIND_IDS }
+
 func (r *read) sums() bool {
 	return r.req.GetKind() == pb.HistoryRequest_KIND_SUM || r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM
 }
@@ -294,6 +308,10 @@ type outcome struct {
 
 func (r *read) readPart(step *scan.Step, part scan.Part) (o outcome) {
 	visit := func(c change.Change) { o.changes = scan.Append(o.changes, c, step.Allowance) }
+	if r.ids() {
+		o.rest, o.done, o.err = step.IDs(part, r.from, r.until, r.backup, visit)
+		return o
+	}
 	if r.sums() {
 		var scratch change.Block
 		visit = func(c change.Change) {

@@ -124,7 +124,11 @@ func (s *Sweep) discard(v Version, valueBytes int) {
 
 // visitAll visits the changes or the markers of sp, without their values but with the bytes that each takes.
 func visitAll(r engine.Reader, prefix byte, sp span.Span, visit func(v Version, bytes int) bool) error {
-	it := r.Iter(Bounds(prefix, sp))
+	return visitWithin(r, Bounds(prefix, sp), visit)
+}
+
+func visitWithin(r engine.Reader, b engine.Bounds, visit func(v Version, bytes int) bool) error {
+	it := r.Iter(b)
 	for ok := it.First(); ok; ok = it.Next() {
 		v, err := decodeKey(it.Key())
 		if err != nil || !visit(v, len(it.Key())+it.ValueLen()) {

@@ -11,6 +11,22 @@ func Restored(key []byte, ts timestamp.TS, kind Kind, value []byte) Version {
 	return Version{Key: key, TS: ts, Kind: kind, Start: ts - 1, Value: value}
 }
 
+// RestoredTouch is Restored for a key that was only locked. The horizon will begin at the backup, and would hide an
+// earlier commit long before that is due. So one of those stands just above the backup, and only its Start tells its time.
+func RestoredTouch(key []byte, commit, backup timestamp.TS) Version {
+	v := Restored(key, commit, Touch, nil)
+	v.TS = max(commit, backup+1)
+	return v
+}
+
+// CommitOf returns when the version with ts and start committed, in a cluster that was last filled from that backup, or with 0 from none.
+func CommitOf(ts, start, backup timestamp.TS) timestamp.TS {
+	if backup != 0 && ts == backup+1 {
+		return start + 1
+	}
+	return ts
+}
+
 // Stage is Write for a stage.
 func (w *Writer) Stage(s engine.Stage, v Version) (int, error) {
 	w.buf = v.appendKey(w.buf[:0])

@@ -12,13 +12,15 @@ import (
 // the feed is not told, so it is only for a cluster that serves nobody. Loads may be repeated, and applied in any order,
 // while nothing is collected. One below the horizon could revive a deleted key, so its reply is a *timestamp.TooOldError.
 // Otherwise the reply is nil.
-func LoadChanges(changes []change.Change) Command { return loadAs(mvcc.Put, changes) }
+func LoadChanges(changes []change.Change) Command { return loadAs(mvcc.Put, changes, 0) }
 
 // LoadTouches is LoadChanges for the commits of keys that were only locked. Those do no harm below the horizon.
-func LoadTouches(commits []change.Change) Command { return loadAs(mvcc.Touch, commits) }
+func LoadTouches(commits []change.Change, backup timestamp.TS) Command {
+	return loadAs(mvcc.Touch, commits, backup)
+}
 
-func loadAs(kind mvcc.Kind, changes []change.Change) Command {
-	e := &Effects{op: opLoad, Writes: make([]Write, 0, len(changes))}
+func loadAs(kind mvcc.Kind, changes []change.Change, backup timestamp.TS) Command {
+	e := &Effects{op: opLoad, ts: backup, Writes: make([]Write, 0, len(changes))}
 	lowest, highest := changes[0].Key, changes[0].Key
 	oldest, latest := timestamp.Max, timestamp.TS(0)
 	for _, c := range changes {
@@ -51,6 +53,9 @@ func (e *Effects) Loads() bool { return e.op == opLoad }
 func (a *Applier) load(t *Table, e *Effects) {
 	for i, w := range e.Writes {
 		v := mvcc.Restored(w.Key, e.loadedAt[i], w.kind, w.value)
+		if w.kind == mvcc.Touch {
+			v = mvcc.RestoredTouch(w.Key, e.loadedAt[i], e.ts)
+		}
 		a.write(t, v)
 		t.LastLoaded = max(t.LastLoaded, v.TS)
 	}

@@ -117,6 +117,8 @@ func Prepare(req *kvrpcpb.PrewriteRequest) Command {
 		past := r.records(anchor, start)
 		out, ended := r.earlierOutcome(req.PrimaryLock, id, past.of(req.PrimaryLock))
 		switch {
+		case errors.Is(out.Err, ErrForgotten) && len(req.Mutations) > 0 && start > r.Horizon && start < r.First:
+			out = r.refuseEarlier() // This speaks only of this copy. A client that has lost another sends a cancel.
 		case ended:
 		case len(req.Mutations) == 0:
 			out = Outcome{Reply: Dropped(), Effects: r.forbidAnchor(start, req.PrimaryLock), Idle: req.PrimaryLock}
@@ -152,7 +154,7 @@ func (r *Range) earlierOutcome(anchor []byte, id ID, rec record) (out Outcome, e
 	switch {
 	case rec.digest == id.Digest:
 		return Outcome{Reply: committedAt(rec.stamp), Certain: true}, true
-	case id.Start <= r.Horizon:
+	case r.forgot(id.Start):
 		return Outcome{Err: ErrForgotten}, true
 	case rec.barsAnchor():
 		return Outcome{Reply: Dropped(), Certain: true, Idle: anchor}, true

@@ -1,0 +1,44 @@
+package sequence
+
+import (
+	"fmt"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// ProbeStart is the start of the prewrite that asks for an id's first commit. Every commit conflicts with it.
+const ProbeStart = 1
+
+const (
+	lostIDs    = "a restore or a recovery may have lost the id of a transaction that committed above %d, and at or below %d"
+	lostWrites = "a transaction with this id committed at %d, but a recovery may have lost its writes since"
+)
+
+// A ForgottenError says that the cluster cannot tell whether the transaction with some id has been applied.
+// A store gives its text as the "abort" of the answer to a probe.
+type ForgottenError struct {
+	// Commit, unless zero, is when a transaction with the id committed. Some or all of its writes may have been lost.
+	Commit timestamp.TS
+	// Otherwise the id is not on record, but the ids of the commits above From, and at or below Until, may have
+	// been lost. From is zero if the cluster does not have all the changes of that time either.
+	From, Until timestamp.TS
+}
+
+func (e *ForgottenError) Error() string {
+	if e.Commit != 0 {
+		return fmt.Sprintf(lostWrites, uint64(e.Commit))
+	}
+	return fmt.Sprintf(lostIDs, uint64(e.From), uint64(e.Until)) +
+		"; once no writer will repeat a request of that time, an admin can end this with `rangefeed recover ids`"
+}
+
+// ParseForgotten returns the error that has that text, or nil.
+func ParseForgotten(text string) *ForgottenError {
+	var a, b uint64
+	if _, err := fmt.Sscanf(text, lostWrites, &a); err == nil {
+		return &ForgottenError{Commit: timestamp.TS(a)}
+	} else if _, err := fmt.Sscanf(text, lostIDs, &a, &b); err == nil {
+		return &ForgottenError{From: timestamp.TS(a), Until: timestamp.TS(b)}
+	}
+	return nil
+}
