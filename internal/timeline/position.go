@@ -27,6 +27,9 @@ type Position struct {
 
 	// Permit is zero unless the position was handed to a consumer with a certificate.
 	Permit Permit
+
+	// Partial says that the position was handed out amid a rolling snapshot, whose reader may still lack rows. It needs cluster version 3.
+	Partial bool
 }
 
 // inLooseEnd reports whether the position's timeline had ended when it was handed out, at or above TS, and had not
@@ -40,7 +43,8 @@ type Window struct {
 	Sum  change.Sum
 }
 
-const format = 2
+// A partial position differs only in its first byte, so that no earlier build takes it for a whole one.
+const format, partialFormat = 2, 2 | 1<<6
 
 // ErrMalformed says that a string is not a history that this version can read.
 var ErrMalformed = errors.New("not a history that a capture node has handed out")
@@ -49,6 +53,9 @@ var ErrMalformed = errors.New("not a history that a capture node has handed out"
 // order and a checksum. Each timestamp after TS is written as its distance from TS. A permit that ends below TS is left out.
 func (p Position) String() string {
 	b := append(make([]byte, 0, 160), format)
+	if p.Partial {
+		b[0] = partialFormat
+	}
 	b = binary.BigEndian.AppendUint64(b, p.Cluster)
 	b = binary.BigEndian.AppendUint64(b, p.Timeline)
 	b = binary.BigEndian.AppendUint64(b, uint64(p.TS))
@@ -72,11 +79,11 @@ func (p Position) String() string {
 func Parse(history string) (Position, error) {
 	b, err := base64.RawURLEncoding.Strict().DecodeString(history)
 	end := len(b) - crc32.Size
-	if err != nil || end < 1 || b[0] != format || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+	if err != nil || end < 1 || b[0] != format && b[0] != partialFormat || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return Position{}, ErrMalformed
 	}
 	d := decoder{rest: b[1:end]}
-	p := Position{Cluster: d.fixed(), Timeline: d.fixed(), TS: timestamp.TS(d.fixed())}
+	p := Position{Cluster: d.fixed(), Timeline: d.fixed(), TS: timestamp.TS(d.fixed()), Partial: b[0] == partialFormat}
 	p.Settled = d.below(p.TS)
 	p.Mark = d.below(p.TS)
 	p.Keys = Keys(d.counted())

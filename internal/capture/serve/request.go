@@ -97,6 +97,8 @@ func (r *request) check() error {
 			"the part before its ~ is that of the checkpoint, after which some changes come again, or of a snapshot that is not complete")
 	case r.history != "" && !r.hasFrom:
 		return httpapi.BadRequest("history belongs to a checkpoint, so it needs that checkpoint's ts as from")
+	case r.skipsRows():
+		return errSkipsRows
 	case len(r.snapshotAfter) > 0 && (!r.snapshot || !r.hasFrom):
 		return httpapi.BadRequest("snapshot_after resumes a snapshot, so it needs snapshot=true and that snapshot's from")
 	case r.snapshotResume != "" && (!r.rolling || !r.hasFrom):

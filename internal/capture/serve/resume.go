@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
@@ -31,8 +33,26 @@ func (r *request) keysHash() uint64 { return xxhash.Sum64String(string(r.evidenc
 func (p resumePoint) encode(r *request) string {
 	return (&pb.FeedResume{
 		Ts: uint64(p.ts), Since: uint64(p.since), Until: uint64(p.until), Keys: r.keysHash(),
-		Left: pb.BoundsOf(p.left), Next: pb.BoundsOf(p.next), Rows: p.rows, Bytes: p.bytes,
+		Left: pb.BoundsOf(shorten(p.left, r.Keys)), Next: pb.BoundsOf(shorten(p.next, r.Keys)), Rows: p.rows, Bytes: p.bytes,
 	}).Text()
+}
+
+// shorten returns a set that has the same of a feed's keys as left. If the bounds of left are long, as
+// those of many long prefixes are, it joins the spans between which the feed has no keys.
+func shorten(left, keys span.Set) span.Set {
+	if len(slices.Concat(pb.BoundsOf(left)...)) <= backfill.MaxBoundBytes {
+		return left
+	}
+	var joined []span.Span
+	for _, sp := range left.Spans() {
+		if n := len(joined); n > 0 && keys.Intersect(span.Span{Start: joined[n-1].End, End: sp.Start}).Empty() {
+			joined[n-1].End = sp.End
+		} else {
+			joined = append(joined, sp)
+		}
+	}
+	short, _ := span.Union(joined...)
+	return short
 }
 
 var errDamagedResume = httpapi.BadRequest("snapshot_resume is not one that a capture node has handed out; give the last progress's resume, whole")

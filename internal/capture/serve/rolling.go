@@ -87,7 +87,7 @@ func (s *rolling) present() timestamp.TS {
 func (s *rolling) announce(ctx context.Context) error {
 	p := s.measured
 	p.Resume, p.Rows = s.at.encode(&s.req), s.at.rows
-	return s.send(ctx, client.Batch{Progress: &p, History: s.withPermit(s.history())})
+	return s.send(ctx, client.Batch{Progress: &p, History: s.partialHistory(s.withPermit(s.history()))})
 }
 
 var errOverdue = errors.New("the changes must catch up")

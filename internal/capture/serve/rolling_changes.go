@@ -171,7 +171,7 @@ func (s *rolling) asPartial(b client.Batch) client.Batch {
 		return b
 	}
 	c := *b.Checkpoint
-	c.Sum, c.Partial = c.Plus(s.withheld), true
+	c.Sum, c.Partial, c.History = c.Plus(s.withheld), true, s.partialHistory(c.History)
 	if b.Checkpoint, s.withheld = &c, (change.Sum{}); s.repeatsThrough != nil && c.TS < s.repeatsThrough.TS() {
 		b.Checkpoint, s.withheld = nil, c.Sum
 	}

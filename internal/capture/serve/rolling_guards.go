@@ -6,8 +6,10 @@ import (
 	"net/http"
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -34,6 +36,25 @@ func (s *Server) checkSweepable(r *request) error {
 	}
 	return nil
 }
+
+// partialHistory marks a history that the reader gets before its last row. A sink copies the changes apart from the rows, and so must resume from one.
+func (s *rolling) partialHistory(history string) string {
+	p, err := timeline.Parse(history)
+	if err != nil || s.req.sink || s.node.Version.Active() < version.Recorded {
+		return history
+	}
+	p.Partial = true
+	return p.String()
+}
+
+// skipsRows reports whether r would go on without a rolling snapshot, from the middle of one.
+func (r *request) skipsRows() bool {
+	p, err := timeline.Parse(r.history)
+	return err == nil && p.Partial && !r.snapshot
+}
+
+var errSkipsRows = httpapi.Conflict("this history is from the middle of a rolling snapshot, so changes alone would leave rows missing. " +
+	"Resume the snapshot, from the reader's own history or with snapshot_resume, or ask for a rolling snapshot again. If you need no more rows, leave history out")
 
 // notePartial tells control of the partial checkpoints that a named consumer is about to get, and so before it can acknowledge one.
 // A sink never resumes by its name.

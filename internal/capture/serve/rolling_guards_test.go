@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -50,4 +51,67 @@ func TestRollingSnapshotOfADemotedClusterEnds(t *testing.T) {
 		}
 	}
 	copied.checkWhole(final)
+}
+
+func TestAPartialCheckpointsHistoryDoesNotSkipTheRemainingRows(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	feed := w.dial(client.Config{}, w.startRolling(1))
+	r, partial := w.read(feed, client.Options{From: new(w.tick()), Rolling: true}), 0
+	for b, err := range r.Batches(testContext(t)) {
+		c := must(b, err).Checkpoint
+		if c == nil || c.Partial && partial > 0 {
+			continue
+		}
+		for _, rolling := range []bool{false, true} {
+			resumed, err := feed.Read(testContext(t), client.Options{From: &c.TS, History: c.History, Rolling: rolling})
+			if err == nil {
+				resumed.Close()
+			}
+			if refused, is := errors.AsType[*client.RefusedError](err); c.Partial && !rolling && (!is || refused.Code != "conflict") || (!c.Partial || rolling) && err != nil {
+				t.Errorf("a feed with rolling=%t from a checkpoint with partial=%t got %v", rolling, c.Partial, err)
+			}
+		}
+		if !c.Partial {
+			break
+		}
+		partial++
+	}
+	if partial == 0 {
+		t.Error("no checkpoint was partial")
+	}
+}
+
+func TestRollingSnapshotOfManyLongPrefixesResumesAtEveryRow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	feed := w.dial(client.Config{}, w.startRolling(1))
+	o := client.Options{Rolling: true}
+	for i := range client.MaxPrefixes {
+		prefix := fmt.Sprintf("%02d/%0417d", i, 0)
+		o.Keys.Prefixes = append(o.Keys.Prefixes, []byte(prefix))
+		w.commit(put(prefix+"/1", "wanted"), put(prefix[:2]+"~", "between"))
+	}
+	o.From = new(w.tick())
+	o.Until = o.From
+	rows := map[string]bool{}
+	for whole := false; !whole; {
+		r := w.read(feed, o)
+		for b, err := range r.Batches(testContext(t)) {
+			for row := range must(b, err).All() {
+				if rows[string(row.Key)] || string(row.Value) != "wanted" {
+					t.Fatalf("the row %.8q has come twice, or is not wanted", row.Key)
+				}
+				rows[string(row.Key)] = true
+			}
+			if whole = b.Checkpoint != nil; whole || len(b.Rows) > 0 {
+				break
+			}
+		}
+		o.History = r.History()
+		r.Close()
+	}
+	if len(rows) != client.MaxPrefixes {
+		t.Errorf("%d rows have come", len(rows))
+	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -293,6 +294,9 @@ type front struct {
 func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *front {
 	w.t.Helper()
 	n, err := node.Open(node.Config{Role: "capture", Data: w.t.TempDir(), Listen: cmp.Or(w.listen, "127.0.0.1:0"), Security: w.security, Limits: w.limits, Log: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		err = n.Version.Raise(version.Latest)
+	}
 	if err != nil {
 		w.t.Fatal(err)
 	}
