@@ -5,6 +5,7 @@
 //	full/TS/begun                   a backup at timestamp TS has begun
 //	full/TS/data/XX/RANDOM          the rows of one span, or some transactions' ids
 //	full/TS/progress/RANDOM         some spans that are done, while the backup is unfinished
+//	full/TS/running/SECONDS         when the command of an unfinished backup was last alive
 //	full/TS/index/RANDOM            a page of the manifest
 //	full/TS/manifest                written last, and makes the backup complete
 //	log/NAME.PARTITION/GROUP/N      the Nth segment of one partition of a log

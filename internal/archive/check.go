@@ -146,6 +146,9 @@ func (a *Archive) Check(ctx context.Context, meter Meter) (files int, problems [
 		c.problems = append(c.problems, parted)
 	} else if obstacle := contents.obstacle(contents.Reach(latest.TS)); obstacle != nil && !slices.Contains(c.problems, obstacle) {
 		c.problems = append(c.problems, fmt.Errorf("the latest backup cannot be brought up to date: %w", obstacle))
+	} else if dead := contents.checkAlive(latest.TS); dead != nil && obstacle == nil {
+		c.problems = append(c.problems, fmt.Errorf("the latest backup cannot be brought up to date: %w: start `rangefeed sink backup` again or, "+
+			"if you no longer want any log, remove log/ and ends/ from the location", dead))
 	}
 	err = c.run(ctx, meter)
 	return len(c.reads), c.problems, err

@@ -261,6 +261,16 @@ func (l *Log) Extent() (from, until timestamp.TS) {
 	return from, until
 }
 
+// due returns by when its slowest partition should have another segment.
+func (l *Log) due() (due timestamp.TS) {
+	for _, segments := range l.segments {
+		last := segments[len(segments)-1]
+		next := timestamp.TS(last.Until).Add(timestamp.TS(last.Until).Sub(timestamp.TS(last.From)) + maxTrail)
+		due = min(cmp.Or(due, next), next)
+	}
+	return due
+}
+
 // checkAbreast returns an error that names the slowest partition, if another goes on well
 // beyond reached. That takes a whole segment too, since the sinks may commit only rarely.
 func (l *Log) checkAbreast(reached timestamp.TS) error {

@@ -101,7 +101,23 @@ func (c Contents) obstacle(reached timestamp.TS) error {
 	if c.noted.until > reached {
 		return fmt.Errorf("log %q had reached %s, and its last segments are missing", c.noted.log, Moment(c.noted.until))
 	}
+	if latest, _ := c.base(timestamp.Max); latest.TS > reached {
+		return c.checkAlive(latest.TS)
+	}
 	return nil
+}
+
+// checkAlive fails if there are logs, and all had stopped well before a backup. That takes a whole segment too, since a sink may commit only rarely.
+func (c Contents) checkAlive(backup timestamp.TS) (dead error) {
+	var furthest timestamp.TS
+	for _, l := range c.Logs {
+		if l.due() >= backup {
+			return nil
+		} else if _, until := l.Extent(); until >= furthest {
+			furthest, dead = until, fmt.Errorf("log %q has stopped at %s, before the backup at %s", l.Name, Moment(until), Moment(backup))
+		}
+	}
+	return dead
 }
 
 // Moment spells a timestamp out together with its time.

@@ -44,7 +44,10 @@ func (a *Archive) PlanPruning(ctx context.Context, keep Retention) (*Pruning, er
 	if kept == 0 {
 		return nil, a.noBackup()
 	}
-	standbys, err := a.Standbys(ctx)
+	if p.Backups, err = a.withoutRunning(ctx, p.Backups); err != nil {
+		return nil, err
+	}
+	standbys, err := a.Standbys(ctx) // After the backups: see ReserveLatest.
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +161,7 @@ func (a *Archive) sweepBackup(ctx context.Context, dir string, keep []*pb.Archiv
 	if err != nil {
 		return err
 	}
-	dirs := []string{dir + "progress/", dir + "index/"}
+	dirs := []string{dir + "progress/", dir + "running/", dir + "index/"}
 	for _, name := range names {
 		if len(name) == len("ff") {
 			dirs = append(dirs, dir+"data/"+name+"/")

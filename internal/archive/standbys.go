@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,29 @@ func (a *Archive) NoteStandby(ctx context.Context, note *pb.ArchiveStandby, now 
 		return err
 	}
 	return a.removeNotes(ctx, dir, 2) // A listing that misses the new one, since it is under way, must still find one.
+}
+
+// ReserveLatest leaves a new standby's first note, for the latest backup, whose timestamp it returns. That was still the latest once the
+// note was there. A pruning removes only what lies before a complete backup, and reads the notes after the backups, so it cannot miss this one.
+func (a *Archive) ReserveLatest(ctx context.Context, cluster uint64, now timestamp.TS) (reserved timestamp.TS, _ error) {
+	for ; ; now++ {
+		backups, err := a.Backups(ctx)
+		latest, found := Contents{Backups: backups}.base(timestamp.Max)
+		if err != nil || !found {
+			return 0, cmp.Or(err, a.noBackup())
+		} else if latest.TS == reserved {
+			return reserved, nil
+		}
+		reserved = latest.TS
+		if err := a.NoteStandby(ctx, &pb.ArchiveStandby{Cluster: cluster, Backup: uint64(reserved)}, now); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// Withdraw undoes ReserveLatest for a cluster that has never become a standby.
+func (a *Archive) Withdraw(ctx context.Context, cluster uint64) error {
+	return cmp.Or(a.removeNotes(ctx, standbyDir(cluster), 0), a.files.Remove(ctx, standbyDir(cluster)))
 }
 
 func (a *Archive) removeNotes(ctx context.Context, dir string, keep int) error {

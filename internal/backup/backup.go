@@ -9,11 +9,13 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -50,6 +52,8 @@ func (c *Cluster) Take(ctx context.Context, to *archive.Archive, o Options) (m *
 	if err := b.begin(ctx); err != nil {
 		return nil, err
 	}
+	stopSigns := b.showAlive(ctx)
+	defer stopSigns()
 	if err := b.export(ctx); err != nil {
 		return nil, err
 	}
@@ -65,6 +69,7 @@ func (c *Cluster) Take(ctx context.Context, to *archive.Archive, o Options) (m *
 	}); err != nil {
 		return nil, err
 	}
+	stopSigns()
 	err = c.useLocation(ctx, func() (err error) {
 		m, err = to.Complete(ctx, b.origin, b.done, ids)
 		return err
@@ -149,6 +154,21 @@ func (b *backup) begin(ctx context.Context) error {
 	}
 	b.log.Info("beginning a backup", "at", archive.Moment(b.ts()))
 	return b.protect(ctx, b.ts())
+}
+
+// showAlive keeps the backup from being pruned, should a later one overtake it. A failure of the location shows in the backup's other writes.
+func (b *backup) showAlive(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var signs sync.WaitGroup
+	signs.Go(func() {
+		for more := true; more; more = sleep.For(ctx, archive.SignInterval) {
+			_ = b.to.NoteRunning(ctx, b.origin, time.Now())
+		}
+	})
+	return func() {
+		cancel()
+		signs.Wait()
+	}
 }
 
 // resume sets the origin, unless nothing would be gained.

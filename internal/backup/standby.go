@@ -124,17 +124,34 @@ func (s *standby) start(ctx context.Context) error {
 	return s.release(ctx, timestamp.TS(s.record.Parent.Ts)) // From now on, control keeps the horizon below what is proven.
 }
 
+// beginStandby chooses the backup, unless the cluster has one, and keeps that from being pruned before the cluster is bound to it.
+func (s *standby) beginStandby(ctx context.Context, resumed bool) error {
+	o := RestoreOptions{standby: &pb.StandbyRecord{}}
+	if resumed {
+		return s.begin(ctx, o)
+	}
+	if _, err := s.from.Plan(ctx, 0, timestamp.Max); err != nil { // This also shows that the log follows on from the backup.
+		return fmt.Errorf("a standby needs a backup, and a sound log from there on, so take a new backup. `rangefeed restore` would say: %w", err)
+	}
+	o.At = new(timestamp.TS)
+	if err := s.useLocation(ctx, func() (err error) {
+		*o.At, err = s.from.ReserveLatest(ctx, s.id(), timestamp.TS(s.latest.Load().Origin.Ts))
+		return err
+	}); err != nil {
+		return err
+	}
+	err := s.begin(ctx, o)
+	if err != nil {
+		if now, _ := s.survey(ctx); now != nil && now.Restore.GetStandby() == nil {
+			s.warnOf(s.from.Withdraw(ctx, s.id()))
+		}
+	}
+	return err
+}
+
 func (s *standby) loadBackup(ctx context.Context) error {
 	resumed := s.record.Unfinished()
-	o := RestoreOptions{standby: &pb.StandbyRecord{}}
-	if !resumed {
-		latest, err := s.from.Plan(ctx, 0, timestamp.Max) // This also shows that the log follows on from the backup.
-		if err != nil {
-			return fmt.Errorf("a standby needs a backup, and a sound log from there on, so take a new backup. `rangefeed restore` would say: %w", err)
-		}
-		o.At = new(timestamp.TS(latest.Parent.Ts))
-	}
-	if err := s.begin(ctx, o); err != nil {
+	if err := s.beginStandby(ctx, resumed); err != nil {
 		return err
 	}
 	now, err := s.survey(ctx)
