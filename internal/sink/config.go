@@ -60,9 +60,10 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // May be nil.
 
-	metrics        *metrics      // If they outlast the run.
-	reportInterval time.Duration // If not the usual one.
-	maxEarly       int           // Lowers maxEarlyChanges, for tests.
+	metrics        *metrics          // If they outlast the run.
+	reportInterval time.Duration     // If not the usual one.
+	ordered        *client.Timestamp // When the process was given Discard, if that was before the run.
+	maxEarly       int               // Lowers maxEarlyChanges, for tests.
 }
 
 // A name becomes part of paths, topics and consumers' names.

@@ -33,6 +33,9 @@ func (r *runner) copy(ctx context.Context) error {
 	if p, err = p.WithLoadOpened(r.needs.Tables); err != nil {
 		return err
 	}
+	if err := r.spelling.resume(ctx, p); err != nil {
+		return err
+	}
 	if p, err = r.claim(ctx, w, p, acknowledged); err != nil {
 		return err
 	}
@@ -273,6 +276,7 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 	if p, err = r.discards.noteDiscards(ctx, p, len(givenUp) > 0); err != nil {
 		return p, err
 	}
+	p.Unproved = r.spelling.tables()
 	p = p.withRequirements()
 	sealed, err := p.withLoadSealed(r.needs.Tables)
 	if err != nil {

@@ -27,6 +27,8 @@ type discardOrders struct {
 	keys     map[Escaped]bool
 	versions map[Version]bool
 	until    *client.Timestamp
+	// given, if set, is when the user named the keys. Their later versions are not meant.
+	given *client.Timestamp
 	// ofSnapshots has those of the versions that the user has said to be rows of snapshots.
 	ofSnapshots map[Version]bool
 	// rows maps each version that traceOrders has added to the row that the user named. A correction must differ from
@@ -38,7 +40,7 @@ func discardOrdersOf(cfg Config) discardOrders {
 	if len(cfg.Discard)+len(cfg.DiscardRows) == 0 && cfg.DiscardUntil == nil {
 		return discardOrders{}
 	}
-	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, ofSnapshots: map[Version]bool{}, rows: map[Version]DeadLetter{}, until: cfg.DiscardUntil}
+	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, ofSnapshots: map[Version]bool{}, rows: map[Version]DeadLetter{}, until: cfg.DiscardUntil, given: cfg.ordered}
 	for _, text := range cfg.Discard {
 		o.keys[keyNamed(text)] = true // A key may itself end as a timestamp does.
 		if v, ok := versionNamed(text); ok {
@@ -75,7 +77,7 @@ func keyNamed(text string) Escaped {
 
 // cover reports whether an order applies to a change that has been refused.
 func (o discardOrders) cover(l DeadLetter) bool {
-	return o.keys[l.Key] || o.versions[l.version()] || o.until != nil && l.TS <= *o.until
+	return o.keys[l.Key] && (o.given == nil || l.TS <= *o.given) || o.versions[l.version()] || o.until != nil && l.TS <= *o.until
 }
 
 const noSuchVersion = "the key has no such version; nothing has been changed: give the ts that the sink's log has, to the last digit, or leave that order out"

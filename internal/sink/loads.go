@@ -67,6 +67,7 @@ func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit c
 		})
 	}
 	next := ld.withPrefixes(ld.reloadAfterDrop(p, ld.inherit(p, p.adopt(ld.schema, fills, resend))))
+	next.Retired = slices.Concat(p.Retired, p.retiring(ld.dropping(p)...))
 	if err == nil && slices.ContainsFunc(next.Loads, func(l Load) bool { return l.Again }) && len(next.Loads) > len(p.Loads) {
 		// A load that can never be done must not be stored, since its table has no answers until it is.
 		if refusal := ld.source.checkPosition(ctx, p.Checkpoint, p.History); refusal != nil {
@@ -74,7 +75,7 @@ func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit c
 		}
 	}
 	// The next connection is not told of resend, so what the destination has excused for it must be stored, even if it adds no load.
-	edits := !next.Equal(p.Schema)
+	edits := !next.Equal(p.Schema) || next.Fingerprint != p.Fingerprint
 	if err == nil && (edits || !maps.Equal(next.Since, p.Since) || len(next.Loads) > len(p.Loads) || len(resend) > 0) {
 		p, err = commit(ctx, w, next)
 	}

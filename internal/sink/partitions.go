@@ -53,6 +53,7 @@ type partitions struct {
 	isNew            bool           // Whether this instance begins its partition.
 	met              bool           // Whether it has seen all siblings since it stored its progress.
 	metOtherTimeline bool           // Whether a sibling's position has been of an earlier timeline.
+	correctsSecret   bool           // Whether its progress had another secret's fingerprint.
 	differs          error          // Set if a sibling began with another --snapshot. It counts only if isNew.
 }
 

@@ -7,12 +7,24 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // checkOwn refuses this partition's progress unless this instance's settings and tables file continue it.
 func (s *partitions) checkOwn(stored Progress) error {
 	s.dropped = stored.Dropped
+	if s.hasOtherSecret(stored) {
+		if s.needs.SharedSchema {
+			return Fatal(tables.ErrOtherSecret)
+		}
+		s.correctsSecret = true
+	}
 	return s.checkSettings(stored, !s.loads.adopted)
+}
+
+func (s *partitions) hasOtherSecret(p Progress) bool {
+	return p.Fingerprint != "" && s.schema.Fingerprint != "" && p.Fingerprint != s.schema.Fingerprint
 }
 
 // checkSibling is Session.CheckSibling. A sibling that still has the file that it had when this instance started has
@@ -36,6 +48,10 @@ func (s *partitions) checkSibling(partition uint32, theirs Progress) error {
 	}
 	if _, err := openHistory(s.needs.Tables.Secret, theirs.History); err != nil { // Partitions check each other's positions and sums.
 		return err
+	}
+	// Partitions that start together may each have stored a fingerprint. Until one of them has sealed a position, any may yield.
+	if s.hasOtherSecret(theirs) && !s.correctsSecret {
+		return Fatal(fmt.Errorf("partition %d: %w", partition, tables.ErrOtherSecret))
 	}
 	if len(s.found) < int(s.cfg.Keys.Partition.Of)-1 {
 		return nil

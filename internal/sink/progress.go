@@ -70,6 +70,10 @@ type Progress struct {
 	Blank []string `json:"blank,omitempty"`
 	// Empty is the same for the tables of the first file. Those of a progress that has not recorded it count as having rows.
 	Empty []string `json:"empty,omitempty"`
+	// Unproved lists the tables whose withheld fields have yet to be found in a row. See spellingGuard.
+	Unproved []string `json:"unproved,omitempty"`
+	// Retired has what was read for the tables that have been dropped. The changes that their filters left out have been counted.
+	Retired []Coverage `json:"retired,omitempty"`
 
 	// Start is where the sink's changes begin, exclusive.
 	Start client.Timestamp `json:"start"`

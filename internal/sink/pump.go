@@ -66,6 +66,9 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 		// Enough is asked only at a progress, since that follows the last of a run of checkpoints.
 		ended = ended || endsLoad || s.enough != nil && b.Progress != nil && s.enough(cut.next)
 		early.brought(changes)
+		if err := r.spelling.admit(ctx, changes); err != nil {
+			return p, err
+		}
 		changes = r.withhold(changes, w, r.deadLetters.letters)
 		if s.Snapshot && p.loadsOnlySome() { // Tables may share a prefix.
 			changes = slices.DeleteFunc(changes, func(c client.Change) bool {

@@ -23,6 +23,8 @@ type Schema struct {
 	// were still blank or loading. Their names are never used again, so that no
 	// query can find another meaning, or stale rows, under an old name.
 	Dropped []string `json:"dropped"`
+	// Fingerprint is the secret's, if a table withholds anything. It is stored before anything is sealed with that secret.
+	Fingerprint string `json:"secret_fingerprint,omitempty"`
 }
 
 // SchemaOf describes a file, given what the destination calls each table.
@@ -30,6 +32,9 @@ func SchemaOf(set *tables.Set, place func(*tables.Table) string) Schema {
 	s := Schema{Tables: map[string]string{}, Columns: set.Definitions()}
 	for _, t := range set.Tables {
 		s.Tables[t.Name] = fmt.Sprintf("%s into=%s", t.Settings(), place(t))
+	}
+	if set.Withholds() {
+		s.Fingerprint = set.Secret.Fingerprint()
 	}
 	return s
 }

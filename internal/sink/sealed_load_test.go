@@ -13,7 +13,7 @@ import (
 
 func TestALoadBesideAFilterStoresNoKeyAndResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		set, err := tables.Parse([]byte(`tables: {all: {prefix: "", where: value.consent}}`))
+		set, err := tables.Parse([]byte(`tables: {all: {prefix: "", where: value.consent, optional: [value.consent]}}`))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -20,6 +20,13 @@ const (
 func StandBy(ctx context.Context, c *client.Client, open func() (Destination, error), cfg Config) error {
 	cfg.reportInterval, cfg.metrics = minReportPause, newMetrics(cfg.Metrics)
 	cfg.Metrics = nil // A second turn would register them again.
+	if len(cfg.Discard) > 0 {
+		now, err := c.Now(ctx)
+		if err != nil {
+			return err
+		}
+		cfg.ordered = &now
+	}
 	for {
 		cfg.Log.Info("standing by", "sink", cfg.Consumer())
 		if err := awaitVacancy(ctx, c, cfg.Consumer()); err != nil {

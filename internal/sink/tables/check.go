@@ -1,11 +1,8 @@
 package tables
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 )
 
 // maxMisfitsShown is for each table, and for the keys that have none.
@@ -19,7 +16,6 @@ type Check struct {
 	tables []tally // By Position.
 	strays tally
 	row    []Value
-	met    map[*rule]bool // Those whose field some row has.
 }
 
 type tally struct {
@@ -27,13 +23,18 @@ type tally struct {
 	filtered      int // These are not among rows.
 	shown         []string
 	seen          []bool // Whether each column has had a value.
+	spelling      *Spelling
 }
 
 // NewCheck returns a Check that has seen no row.
 func NewCheck(s *Set) *Check {
-	c := &Check{set: s, met: map[*rule]bool{}}
+	c := &Check{set: s}
 	for _, t := range s.Tables {
-		c.tables = append(c.tables, tally{seen: make([]bool, len(t.Columns))})
+		spelling := t.Spelling()
+		if t.Withholds() {
+			spelling.seek(t.withheld.kept)
+		}
+		c.tables = append(c.tables, tally{seen: make([]bool, len(t.Columns)), spelling: spelling})
 	}
 	return c
 }
@@ -41,7 +42,7 @@ func NewCheck(s *Set) *Check {
 // Add takes a row whose key begins with one of the Set's Prefixes.
 func (c *Check) Add(key, value []byte) {
 	t := c.set.Lookup(key)
-	c.noteRules(t, key, value)
+	c.tables[t.Position].spelling.Add(key, value)
 	if value = t.View(key, value); value == nil {
 		c.tables[t.Position].filtered++
 		return
@@ -66,45 +67,17 @@ func (c *Check) Add(key, value []byte) {
 	}
 }
 
-// noteRules records which withheld fields a row has. A rule that is misspelt would let its field through.
-func (c *Check) noteRules(t *Table, key, value []byte) {
-	var note func(r *rule, raw []byte)
-	note = func(r *rule, raw []byte) {
-		c.met[r] = true
-		eachChild(raw, func(name []byte, element int, inner []byte) {
-			if element > 0 {
-				note(r, inner)
-			} else if member := r.members[string(name)]; member != nil {
-				note(member, inner)
-			}
-		})
-	}
-	if t.Withholds() && t.Owns(key) && IsJSON(value) {
-		note(&t.withheld.root, bytes.TrimSpace(value))
-	}
-}
-
-// unmet returns the paths of the rules at and below r whose field no row has had.
-func (c *Check) unmet(r *rule, path []step) (paths []string) {
-	if r.action != "" && !c.met[r] {
-		return []string{pathText(path)}
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.members)) {
-		paths = append(paths, c.unmet(r.members[name], append(path, step{name: name}))...)
-	}
-	return paths
-}
-
 // Report returns lines for a person, and whether all is well.
 func (c *Check) Report() (lines []string, ok bool) {
 	ok = c.strays.rows == 0
 	for _, t := range c.set.Tables {
 		n := c.tables[t.Position]
 		ok = ok && n.rows > 0 && n.misfits == 0
-		if t.Withholds() {
-			for _, path := range c.unmet(&t.withheld.root, nil) {
-				lines, ok = append(lines, fmt.Sprintf("%s: no row has %s; is it spelt as in the data?", t.Name, path)), false
-			}
+		if !n.spelling.Proved() {
+			lines, ok = append(lines, n.spelling.Doubt()), false
+		}
+		if err := t.CheckNew(); err != nil {
+			lines, ok = append(lines, err.Error()), false
 		}
 		if t.Filters() {
 			lines = append(lines, fmt.Sprintf("%s: where leaves out %d of %d rows", t.Name, n.filtered, n.filtered+n.rows))

@@ -146,7 +146,7 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 		switch {
 		case setting == "columns":
 			columns = value
-		case slices.Contains([]string{"omit", "keep", "mask", "where"}, setting):
+		case slices.Contains([]string{"omit", "keep", "mask", "where", "optional"}, setting):
 			return t.setWithholding(setting, value)
 		case value.Kind != yaml.ScalarNode || value.Tag == "!!null":
 			return fmt.Errorf("%s needs one value; put it in quotes if it begins with a brace", setting)
@@ -216,7 +216,7 @@ func (t *Table) set(setting, value string) (err error) {
 	case "value":
 		t.Value, err = parseFormat(value, JSON, Text, Bytes, Any)
 	default:
-		err = fmt.Errorf("%q is unknown; a table has pattern, prefix, prefix_base64, separator, key, value, columns, omit, keep, mask, where, table, topic and index", setting)
+		err = fmt.Errorf("%q is unknown; a table has pattern, prefix, prefix_base64, separator, key, value, columns, omit, keep, mask, where, optional, table, topic and index", setting)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 )
 
@@ -20,6 +21,9 @@ func (s Secret) sign(text []byte) []byte {
 	mac.Write(text)
 	return mac.Sum(nil)
 }
+
+// Fingerprint tells secrets apart, and may be stored.
+func (s Secret) Fingerprint() string { return hex.EncodeToString(s.sign(nil)[:4]) }
 
 // derive has a key of its own, since a writer can have any text signed by putting it in a field that is hashed.
 func (s Secret) derive(purpose Secret, n uint64) uint64 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/expr-lang/expr"
 	"github.com/expr-lang/expr/ast"
+	"github.com/expr-lang/expr/parser"
 	"github.com/expr-lang/expr/vm"
 )
 
@@ -17,6 +18,7 @@ import (
 type condition struct {
 	text    string
 	program *vm.Program
+	reads
 }
 
 // variables are what a condition can read.
@@ -26,7 +28,7 @@ type variables struct {
 }
 
 // repeatableFunctions are those that a condition may call. A row must get the same verdict at any time, so now() is not among them.
-var repeatableFunctions = []string{"all", "any", "none", "count", "len", "abs", "int", "float", "string", "type", "lower", "upper", "trim", "split"}
+var repeatableFunctions = []string{"all", "any", "none", "count", "len", "abs", "int", "float", "string", "type", "lower", "upper", "trim", "split", "get"}
 
 func parseCondition(text string) (*condition, error) {
 	options := []expr.Option{expr.Env(variables{}), expr.Patch(nullsAreFalse{}), expr.DisableAllBuiltins()}
@@ -41,7 +43,13 @@ func parseCondition(text string) (*condition, error) {
 	if err != nil {
 		return nil, fmt.Errorf(`where must be a condition such as value.status != "draft": %w`, err)
 	}
-	return &condition{strings.TrimSpace(text), program}, nil
+	tree, err := parser.Parse(source)
+	if err != nil {
+		return nil, err
+	}
+	c := &condition{strings.TrimSpace(text), program, reads{paths: map[ast.Node][]step{}}}
+	ast.Walk(&tree.Node, &c.reads)
+	return c, nil
 }
 
 // errUndecided stands for the library's errors, which may quote a field.

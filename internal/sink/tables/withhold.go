@@ -41,6 +41,9 @@ type withholding struct {
 	where  *condition
 	hashes bool
 	secret Secret
+
+	// guarding are the fields that omit, mask and where name. The others are those of keep and optional.
+	guarding, kept, optional fields
 }
 
 // A rule is a node in the tree of the paths that a table omits, masks or keeps. A path passes through arrays, to each of their elements.
@@ -51,16 +54,21 @@ type rule struct {
 	members  map[string]*rule
 }
 
-// setWithholding reads one of the settings omit, keep, mask and where.
+// setWithholding reads one of the settings omit, keep, mask, where and optional.
 func (t *Table) setWithholding(setting string, node *yaml.Node) (err error) {
 	if t.withheld == nil {
-		t.withheld = &withholding{}
+		t.withheld = &withholding{guarding: fields{}, kept: fields{}, optional: fields{}}
 	}
 	w := t.withheld
 	switch setting {
+	case "optional":
+		return w.setOptional(node)
 	case "where":
 		if w.where, err = parseCondition(node.Value); err == nil {
 			w.texts = append(w.texts, "where "+w.where.text)
+			for _, path := range w.where.paths {
+				w.guarding.add(path)
+			}
 		}
 		return err
 	case "mask":
@@ -101,6 +109,11 @@ func (w *withholding) add(source string, a action) error {
 	if r.action != "" || r.members != nil {
 		return fmt.Errorf("%s overlaps another field of omit, keep or mask; name each field once, and not its parent too", source)
 	}
+	if a == keep {
+		w.kept.add(path)
+	} else {
+		w.guarding.add(path)
+	}
 	r.action, w.hashes, w.texts = a, w.hashes || a == hash, append(w.texts, string(a)+" "+pathText(path))
 	return nil
 }
@@ -129,7 +142,7 @@ func (w *withholding) settings() string {
 	}
 	texts := slices.Sorted(slices.Values(w.texts))
 	if w.hashes {
-		texts = append(texts, fmt.Sprintf("--mask-key with the fingerprint %.4x", w.secret.sign(nil)))
+		texts = append(texts, "--mask-key with the fingerprint "+w.secret.Fingerprint())
 	}
 	return " withholds=(" + strings.Join(texts, "; ") + ")"
 }

@@ -1,0 +1,106 @@
+package sink
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// maxSpellingRows bounds the search of the store for a table's withheld fields.
+const maxSpellingRows = 1_000_000
+
+// A spellingGuard lets a new table send no value until each field that it withholds, or filters by, has been in some row.
+// What a misspelt name lets through cannot be taken back.
+type spellingGuard struct {
+	*job
+	source *source
+
+	unproved map[string]*tables.Spelling // By table.
+}
+
+// resume comes before a connection stores anything, so that a file which it refuses can simply be corrected.
+func (g *spellingGuard) resume(ctx context.Context, p Progress) error {
+	g.unproved = map[string]*tables.Spelling{}
+	for _, t := range g.needs.Tables.Tables {
+		_, begun := p.Since[t.Name]
+		if err := t.CheckNew(); err != nil && !p.has(t.Name) {
+			return Fatal(err)
+		}
+		if s := t.Spelling(); !s.Proved() && (!begun || slices.Contains(p.Unproved, t.Name)) {
+			g.unproved[t.Name] = s
+		}
+	}
+	for _, l := range p.Letters { // Those of stray keys are about to be replayed.
+		g.note([]byte(l.Key), []byte(l.Value))
+	}
+	for _, table := range g.tables() {
+		if err := g.search(ctx, table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tables returns those that are not proved.
+func (g *spellingGuard) tables() []string { return slices.Sorted(maps.Keys(g.unproved)) }
+
+func (g *spellingGuard) note(key, value []byte) {
+	if t := g.needs.Tables.Lookup(key); t != nil && g.unproved[t.Name] != nil {
+		g.unproved[t.Name].Add(key, value)
+	}
+}
+
+// admit fails if some rows or changes have the first values of a table that cannot be proved.
+func (g *spellingGuard) admit(ctx context.Context, changes []client.Change) error {
+	if len(g.unproved) == 0 {
+		return nil
+	}
+	for _, c := range changes {
+		if g.note(c.Key, c.Value); c.Before != nil {
+			g.note(c.Key, c.Before)
+		}
+	}
+	for _, table := range g.tables() {
+		if g.unproved[table].Rows == 0 {
+			continue
+		}
+		if err := g.search(ctx, table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// search looks through the table's present rows, in all partitions. It leaves a table that has none unproved.
+func (g *spellingGuard) search(ctx context.Context, table string) error {
+	s := g.unproved[table]
+	now, err := g.source.Now(ctx)
+	if err != nil {
+		return Fatal(err)
+	}
+	keys := g.cfg.KeysOf(func(name string) bool { return name == table })
+	keys.Partition = client.Partition{}
+	var read int
+	for b, err := range g.source.batches(ctx, client.Options{From: &now, Until: &now, Keys: keys, Snapshot: true}) {
+		if err != nil {
+			return Fatal(fmt.Errorf("look for the fields that the table %s withholds: %w", table, err))
+		}
+		for row := range b.All() {
+			g.note(row.Key, row.Value)
+			read++
+		}
+		if s.Proved() || read >= maxSpellingRows {
+			break
+		}
+	}
+	if s.Proved() {
+		delete(g.unproved, table)
+	} else if s.Rows > 0 {
+		return Fatal(fmt.Errorf("%s; the sink has searched %d keys, and has sent none of this table's values", s.Doubt(), read))
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package tables
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/expr-lang/expr/ast"
+)
+
+// reads collects what a condition reads of the value.
+type reads struct {
+	// paths has each field that is not given a default with ??.
+	paths map[ast.Node][]step
+	// ambiguous is an element such as value.stops[1], which is the second in Expr and the first in a column's source.
+	ambiguous *ast.MemberNode
+}
+
+// Visit comes to a node after its operands.
+func (r *reads) Visit(node *ast.Node) {
+	extend := func(from ast.Node, by ...step) {
+		path, ofValue := r.paths[from]
+		if delete(r.paths, from); ofValue {
+			r.paths[*node] = slices.Concat(path, by)
+		}
+	}
+	switch n := (*node).(type) {
+	case *ast.IdentifierNode:
+		if n.Value == "value" {
+			r.paths[n] = nil
+		}
+	case *ast.ChainNode:
+		extend(n.Node)
+	case *ast.BinaryNode:
+		if n.Operator == "??" {
+			delete(r.paths, n.Left)
+		}
+	case *ast.BuiltinNode:
+		if n.Name == "get" && len(n.Arguments) == 2 {
+			if _, byNumber := n.Arguments[1].(*ast.IntegerNode); byNumber {
+				extend(n.Arguments[0])
+			}
+		}
+	case *ast.MemberNode:
+		switch property := n.Property.(type) {
+		case *ast.StringNode:
+			extend(n.Node, step{name: property.Value})
+		case *ast.IntegerNode:
+			extend(n.Node)
+			if _, computed := n.Node.(*ast.BuiltinNode); property.Value > 0 && !computed {
+				r.ambiguous = n
+			}
+		}
+	}
+}
+
+// CheckNew refuses settings that may not mean what they seem to. A destination that already has the table goes on with them.
+func (t *Table) CheckNew() error {
+	if !t.Filters() || t.withheld.where.ambiguous == nil {
+		return nil
+	}
+	element := t.withheld.where.ambiguous
+	return fmt.Errorf("%s: where would count %s from 0, though a column's source counts from 1; write %s[0] for the first element, and get(%[3]s, 1) for the second",
+		t.Name, element, element.Node)
+}
