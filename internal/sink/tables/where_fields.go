@@ -44,6 +44,8 @@ func (r *reads) Visit(node *ast.Node) {
 		switch property := n.Property.(type) {
 		case *ast.StringNode:
 			extend(n.Node, step{name: property.Value})
+		case *ast.UnaryNode: // It counts from the end.
+			extend(n.Node)
 		case *ast.IntegerNode:
 			extend(n.Node)
 			if _, computed := n.Node.(*ast.BuiltinNode); property.Value > 0 && !computed {
