@@ -170,10 +170,16 @@ func TestARecordThatIsDamagedWhileTheNodeRunsIsNeverHandedOut(t *testing.T) {
 	n := nodes[0]
 	n.writeHold()
 	s := n.member.Load().Server
-	n.damageRunning(hold, "billing is at 9000")
-	resp, err := s.Range(t.Context(), &etcdserverpb.RangeRequest{Key: []byte("holds"), Serializable: true})
-	if check(t, err); bytes.Contains(resp.Kvs[0].Value, []byte(hold)) {
-		t.Fatal("etcd does not see the damage")
+	const damaged = "billing is at 9000"
+	for ctx := bounded(t); ; { // The write may not have reached this node's file yet.
+		n.damageRunning(hold, damaged)
+		resp, err := s.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("holds"), Serializable: true})
+		if check(t, err); len(resp.Kvs) > 0 && bytes.Contains(resp.Kvs[0].Value, []byte(damaged)) {
+			break
+		}
+		if !sleep.For(ctx, retryPause) {
+			t.Fatal("etcd does not see the damage")
+		}
 	}
 	n.checkHold()
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// stalled is how long a transaction must have taken before the stores may take its writer for dead.
-const stalled = time.Second
+// stalled is how long a transaction must have taken before the stores may take its writer for dead. It is the stock client's time to live.
+const stalled = 3 * time.Second
 
 // maxStalls keeps a transaction that is always too slow from being tried for ever.
 const maxStalls = 5

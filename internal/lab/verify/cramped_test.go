@@ -24,7 +24,7 @@ func crampedRun(t *testing.T, patience time.Duration, hostile, faults []string) 
 	return v, cfg.Dir
 }
 
-// The test below is expected to fail for its time, which would hide a wrong answer or a feed that never moves again.
+// The test below is expected to fail for its time, which would hide a feed that never moves again.
 func TestACrampedCaptureNodeDeliversTheLargestTransactions(t *testing.T) {
 	faults := slices.DeleteFunc(Defaults().Faults, func(name string) bool { return name == SetBack })
 	_, dir := crampedRun(t, 2*time.Minute, Defaults().Hostile, faults)
@@ -40,9 +40,8 @@ func TestACrampedCaptureNodeDeliversTheLargestTransactions(t *testing.T) {
 }
 
 func TestNoWriterHoldsTheReadersOfACrampedCaptureNode(t *testing.T) {
-	if knownbug.Expected(t, "A capture node whose budgets are too small for a transaction keeps its readers waiting", "no-writer-holds is broken") {
-		return
-	}
 	v, _ := crampedRun(t, 20*time.Second, []string{"largest"}, nil)
-	mustPass(t, v, "no-writer-holds")
+	mustPassButForItsTime(t, v, func(failure string) {
+		knownbug.Excuse(t, "A capture node whose budgets are too small for a transaction keeps its readers waiting", failure)
+	})
 }

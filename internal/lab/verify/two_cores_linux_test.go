@@ -21,9 +21,6 @@ func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
 
 // This is the writer that the small runs leave out.
 func TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores(t *testing.T) {
-	if knownbug.Expected(t, "On crowded cores the largest transactions hold the checkpoint too long", "no-writer-holds is broken") {
-		return
-	}
 	onTwoCores(t, 1, func(t *testing.T) {
 		cfg := small(t, 1)
 		cfg.Duration, cfg.Faults, cfg.Hostile = time.Second, nil, []string{"largest"}
@@ -31,7 +28,9 @@ func TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		mustPass(t, v, "no-writer-holds")
+		mustPassButForItsTime(t, v, func(failure string) {
+			knownbug.Excuse(t, "On crowded cores the largest transactions hold the checkpoint too long", failure)
+		})
 	})
 }
 

@@ -130,7 +130,9 @@ func sendBehindLongScans(t *testing.T, read *tikvpb.BatchCommandsRequest) {
 	await(t, func() bool { return scans.Load() == int64(readers.Store) })
 	began := time.Now()
 	_, err := send(t, s.client(t), read).Recv()
-	if took := time.Since(began); err != nil || took > scanTime/3 {
-		t.Errorf("the read took %s: %v", took, err)
+	if took := time.Since(began); err != nil {
+		t.Error(err)
+	} else if took > scanTime/3 {
+		t.Errorf("the read took %s", took)
 	}
 }
