@@ -42,3 +42,19 @@ func TestANewWhereHasNoIndexThatCouldMeanTwoElements(t *testing.T) {
 		}
 	}
 }
+
+func TestANewWhereHasNoCommentThatCouldHideItsNextLine(t *testing.T) {
+	for where, refused := range map[string]bool{
+		">\n      value.a // first\n      && value.b": true, "value.a // first\n      && value.b": true, "'value.a // first\n      && value.b'": true,
+		"|\n      value.a // first\n      && value.b": false, ">\n      value.a /* first */\n      && value.b": false, `value.b == "é://x"`: false,
+	} {
+		set, err := Parse([]byte("tables:\n  loads:\n    prefix: load/\n    where: " + where))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sent := set.Tables[0].View([]byte("load/1"), []byte(`{"a":true,"b":false}`)) != nil
+		if err := set.Tables[0].CheckNew(); (err != nil) != refused || sent != refused {
+			t.Errorf("%q sends the row: %t; %v", where, sent, err)
+		}
+	}
+}

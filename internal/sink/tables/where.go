@@ -19,6 +19,8 @@ type condition struct {
 	text    string
 	program *vm.Program
 	reads
+	// foldsComment says that it has a comment to the end of a line, and that YAML may have joined its lines.
+	foldsComment bool
 }
 
 // variables are what a condition can read.
@@ -47,7 +49,7 @@ func parseCondition(text string) (*condition, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &condition{strings.TrimSpace(text), program, reads{paths: map[ast.Node][]step{}}}
+	c := &condition{text: strings.TrimSpace(text), program: program, reads: reads{paths: map[ast.Node][]step{}}}
 	ast.Walk(&tree.Node, &c.reads)
 	return c, nil
 }

@@ -3,8 +3,11 @@ package tables
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/expr-lang/expr/ast"
+	"github.com/expr-lang/expr/file"
+	"github.com/expr-lang/expr/parser/lexer"
 )
 
 // reads collects what a condition reads of the value.
@@ -57,10 +60,25 @@ func (r *reads) Visit(node *ast.Node) {
 
 // CheckNew refuses settings that may not mean what they seem to. A destination that already has the table goes on with them.
 func (t *Table) CheckNew() error {
+	if t.Filters() && t.withheld.where.foldsComment {
+		return fmt.Errorf("%s: YAML joins the lines of this where, so a // comment would hide all that follows it; write the comment as /* this */, or begin the condition with `where: |`", t.Name)
+	}
 	if !t.Filters() || t.withheld.where.ambiguous == nil {
 		return nil
 	}
 	element := t.withheld.where.ambiguous
 	return fmt.Errorf("%s: where would count %s from 0, though a column's source counts from 1; write %s[0] for the first element, and get(%[3]s, 1) for the second",
 		t.Name, element, element.Node)
+}
+
+// hasLineComment reports whether a condition has // between its tokens.
+func hasLineComment(condition string) bool {
+	tokens, _ := lexer.Lex(file.NewSource(condition)) // The parser reports the error.
+	text := []rune(condition)
+	for _, token := range tokens {
+		if token.Kind != lexer.EOF {
+			clear(text[token.From:token.To])
+		}
+	}
+	return strings.Contains(string(text), "//")
 }

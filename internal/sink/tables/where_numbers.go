@@ -27,7 +27,7 @@ type exactNumber struct{ text string }
 // These errors quote no field, since it may be withheld.
 var (
 	errQuotedNumber  = errors.New("its table's where compares a number with a number in quotes: put the field in float() or string()")
-	errQuotedAmounts = errors.New("its table's where adds or equates two numbers in quotes, which would give another answer as text: put each in float()")
+	errQuotedAmounts = errors.New("its table's where adds or compares two numbers in quotes, which would give another answer as text: put each in float()")
 	errHugeNumber    = errors.New("its table's where reads a number with over 1,000 characters, or an exponent beyond 999")
 )
 
@@ -119,21 +119,6 @@ func isQuotedNumber(v any) bool {
 	return ok && decimalSpelling.MatchString(text)
 }
 
-// isQuotedAmount leaves out exponents, which a hexadecimal id such as "12e4" would seem to have.
-func isQuotedAmount(text string) bool {
-	return isQuotedNumber(text) && !strings.ContainsAny(text, "eE")
-}
-
-// equalTexts fails for amounts that differ only in their decimals' spelling. "1.10" is "1.1" as money, and is not as a version.
-func equalTexts(x, y string) (bool, error) {
-	if x != y && (strings.Contains(x, ".") || strings.Contains(y, ".")) {
-		if order, err := orderOperands(x, y); err == nil && order == 0 {
-			return false, errQuotedAmounts
-		}
-	}
-	return x == y, nil
-}
-
 // besideBoolean returns the boolean that v has in quotes if other is a boolean, and otherwise v.
 func besideBoolean(v, other any) any {
 	text, _ := v.(string)
@@ -177,10 +162,7 @@ func orderOperands(a, b any) (int, error) {
 	if x, y, ok := both[int](a, b); ok {
 		return cmp.Compare(x, y), nil
 	} else if x, y, ok := both[string](a, b); ok {
-		if !isQuotedAmount(x) || !isQuotedAmount(y) {
-			return cmp.Compare(x, y), nil
-		}
-		a, b = exactNumber{x}, exactNumber{y}
+		return orderTexts(x, y)
 	}
 	x, y, err := toRatios(a, b)
 	if err != nil {

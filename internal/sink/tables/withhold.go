@@ -66,6 +66,7 @@ func (t *Table) setWithholding(setting string, node *yaml.Node) (err error) {
 	case "where":
 		if w.where, err = parseCondition(node.Value); err == nil {
 			w.texts = append(w.texts, "where "+w.where.text)
+			w.where.foldsComment = node.Style != yaml.LiteralStyle && hasLineComment(node.Value)
 			for _, path := range w.where.paths {
 				w.guarding.add(path)
 			}

@@ -159,6 +159,9 @@ func TestWhereReadsAmountsAndBooleansInQuotes(t *testing.T) {
 		`value.paid < value.amount`: yes, `value.paid >= value.amount`: no, `"12.5" < "12.50"`: no, `"-1" > "-2"`: yes, `"2027-01-09" > "2027"`: yes,
 		`value.paid != "900"`: refused, `value.paid in ["900.0"]`: refused, `value.paid + value.paid > value.amount`: refused,
 		`float(value.paid) + float(value.paid) > float(value.amount)`: yes, `value.paid == "900.00"`: yes, `value.paid == value.amount`: no, `"007" == "7"`: no,
+		`value.paid < "1E+3"`: yes, `"0E-8" < "0.1"`: yes, `value.amount == "1E+3"`: refused, `"900" < "1e3"`: refused, `"12e4" > "0100"`: yes, `"12e45678" < "80000000"`: yes,
+		`"2027-01-01T00:00:00.000Z" >= "2027-01-01T00:00:00Z"`: yes, `"2027-01-01T00:30:00+01:00" >= "2027-01-01T00:00:00Z"`: no,
+		`"2026-12-31T19:00:00-05:00" in ["2027-01-01T00:00:00Z"]`: yes,
 		`value.test != true`: no, `false == value.test`: no, `value.test in [true]`: yes, `value.test == "true"`: yes,
 	} {
 		if got := withRules(t, "where: '"+condition+"'").Tables[0].View([]byte("load/1"), []byte(value)); string(got) != want {
