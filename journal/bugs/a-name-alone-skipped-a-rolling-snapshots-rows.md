@@ -10,3 +10,10 @@
 A flag that the end of the snapshot clears was considered. But a node finishes before its reader does, and a late call could set or clear it wrongly. A number that only rises has neither fault.
 
 **Test.** `TestANameAloneDoesNotResumeARollingSnapshot`.
+
+## The first fix was too narrow
+
+A tester of the core repeated it under a name that had acknowledged before, and got 100 of 50,000 rows. We had inferred "has the rows" from the hold's timestamp, which an old name already has. A plain snapshot had no guard either.
+Every snapshot now marks its name, and only a later acknowledgement of a whole checkpoint clears the mark. The test is `TestAnOldNameAloneResumesOnlyOnceItHasAcknowledgedItsNewSnapshot`.
+
+The refusal also failed the fault runs, whose roaming consumers share one name. The checker now accepts it for a connection by name alone, if a snapshot had been asked for under that name.

@@ -14,10 +14,8 @@ var ErrNameTaken = errors.New("the name is taken")
 // HeldFrom returns the timestamp above which h keeps history.
 func (h *Hold) HeldFrom() uint64 { return max(h.GetTs(), h.GetRestarted()) }
 
-// LacksRows reports whether the consumer has begun a rolling snapshot, and has acknowledged no checkpoint that follows its last row.
-func (h *Hold) LacksRows() bool {
-	return h.GetPartialThrough() != 0 && (h.Provisional || h.Ts <= h.PartialThrough)
-}
+// LacksRows reports whether the consumer has begun a snapshot, and has since acknowledged no checkpoint that follows its last row.
+func (h *Hold) LacksRows() bool { return h.GetPartialThrough() != 0 }
 
 // Admit returns why a feed of that owner may not use the name, or nil. A name has one
 // timestamp, so the acknowledgements of one user would make another skip changes.

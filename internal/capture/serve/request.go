@@ -246,9 +246,9 @@ func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, h
 	at := timestamp.TS(hold.GetTs())
 	recorded := hold.GetOwner() != 0 && at >= horizon && (!hold.Provisional || at <= r.From)
 	claim := &pb.Claim{Owner: r.owner(), Resumes: !r.hasFrom}
-	if r.rolling && r.newConsumer && !r.sink && r.From > 0 {
+	if r.snapshot && !r.sink && r.From > 0 {
 		claim.PartialThrough = uint64(r.From - 1) // A checkpoint at From itself is whole.
-		recorded = recorded && hold.LacksRows()
+		recorded = recorded && hold.PartialThrough >= claim.PartialThrough
 	}
 	if r.consumer == "" || r.headOnly || r.forMerge || recorded {
 		return nil

@@ -73,6 +73,6 @@ func (s *rolling) notePartial(ctx context.Context) error {
 }
 
 func snapshotUnfinished(h *pb.Hold) *httpapi.Error {
-	return httpapi.Conflict("consumer %q began a rolling snapshot, and has acknowledged no checkpoint after its last row, so changes alone would leave rows missing. "+
-		"Resume it from its saved position, or ask for a rolling snapshot again. If it needs no more rows, give from=%d", h.Name, h.Ts)
+	return httpapi.Conflict("consumer %q began a snapshot, and has acknowledged no checkpoint after its last row, so changes alone would leave rows missing. "+
+		"Resume it from its saved position, or ask for a snapshot again. If it needs no more rows, give from=%d", h.Name, h.Ts)
 }

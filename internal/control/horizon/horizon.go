@@ -152,10 +152,14 @@ func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
 // the feed under a name would keep it from being given an earlier position.
 func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
 	old := Find(r, name)
+	partialThrough := old.GetPartialThrough()
+	if uint64(ts) > partialThrough {
+		partialThrough = 0
+	}
 	if old != nil && !old.Provisional {
 		ts = max(ts, timestamp.TS(old.Ts))
 	}
-	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: old.GetPartialThrough()})
+	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough})
 }
 
 // SetBack lowers a hold, for a sink whose destination has gone back. It leaves alone one that would then keep no history.

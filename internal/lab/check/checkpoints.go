@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
@@ -67,6 +68,14 @@ func checkpointsIncrease(w *world, r *Result) {
 	}
 }
 
+// mayLackRows reports whether a connection by name alone was refused for a snapshot that had been asked for under that name.
+func (w *world) mayLackRows(c *conn) bool {
+	byName := c.Consumer != "" && c.Resume == 0 && !c.Snapshot
+	return byName && strings.Contains(c.Error, "began a snapshot") && slices.ContainsFunc(w.conns, func(other *conn) bool {
+		return other.Consumer == c.Consumer && other.Snapshot && other.Call < c.Return
+	})
+}
+
 // resumeExact is promise 8: a connection starts where it asked to, is not turned
 // away while the history is there, and gets just the changes from there on.
 func resumeExact(w *world, r *Result) {
@@ -75,7 +84,7 @@ func resumeExact(w *world, r *Result) {
 		if c.Ending == history.TooOld && !r.expect(c.Horizon > position) {
 			r.explain("%s was refused at %d, which is not below the horizon %d that it was told", c, position, c.Horizon)
 		}
-		if !r.expect(c.Ending != history.Rejected) {
+		if !r.expect(c.Ending != history.Rejected || w.mayLackRows(c)) {
 			r.explain("%s was rejected: %s", c, c.Error)
 		}
 		if !c.Accepted {

@@ -24,7 +24,7 @@ func TestANameAloneDoesNotResumeARollingSnapshot(t *testing.T) {
 		}
 	}
 	first.Close()
-	byName().names(409, "rolling snapshot")
+	byName().names(409, "began a snapshot")
 
 	// This is where a longer snapshot would be after a turn that has swept nothing.
 	s.commit("load/1", "delivered")
@@ -44,9 +44,25 @@ func TestANameAloneDoesNotResumeARollingSnapshot(t *testing.T) {
 			break
 		}
 		partial++
-		byName().names(409, "rolling snapshot")
+		byName().names(409, "began a snapshot")
 		must(feed.Read(t.Context(), client.Options{Consumer: "mirror", From: &c.TS})).Close()
 		must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Rolling: true, Until: &c.TS})).Close()
 	}
 	must(feed.Read(t.Context(), client.Options{Consumer: "mirror"})).Close()
+}
+
+func TestAnOldNameAloneResumesOnlyOnceItHasAcknowledgedItsNewSnapshot(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	feed := must(client.New(client.Config{Addresses: s.CaptureAddrs(), GiveUpAfter: time.Minute}))
+	defer feed.Close()
+	s.commit("load/1", "booked")
+	at := client.Timestamp(s.now())
+	s.must(feed.Ack(t.Context(), "mirror", at))
+	for _, rolling := range []bool{true, false} {
+		snapshot := must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Snapshot: true, Rolling: rolling, Until: &at}))
+		snapshot.Close()
+		s.call(s.capture, "GET /v1/feed?consumer=mirror&until=%d", s.now()).names(409, "began a snapshot")
+		s.must(feed.Ack(t.Context(), "mirror", at))
+		must(feed.Read(t.Context(), client.Options{Consumer: "mirror"})).Close()
+	}
 }
