@@ -222,6 +222,9 @@ func killedInAHugeTransaction(t *trial) {
 
 func refusedRecord(t *trial) {
 	t.from = t.lab.now(t)
+	if o, ok := t.system.(openSearchSystem); ok {
+		o.declare(t, t.name, unfitField)
+	}
 	bad, unfit := t.name+"/bad", t.system.unfit()
 	want := map[string]string{t.name + "/a": `{"n":1}`, t.name + "/z": `{"n":2}`}
 	if unfit == nil { // Then even the largest value must arrive.

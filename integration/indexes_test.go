@@ -128,5 +128,6 @@ func textLikeADate(t *testing.T, o openSearchSystem) {
 	for _, format := range []string{"any", "text"} {
 		h := takeOver(t, o.table(t, o.URL, fmt.Sprintf(`dated_%s: {prefix: "", value: %[1]s}`, format)), "only")
 		must(t, h.apply(10, put(10, "a", "2027-01-04")), h.apply(20, put(20, "b", "Fresno to Reno")))
+		o.expectCounts(t, "dated_"+format, map[string]int{"Reno": 1})
 	}
 }

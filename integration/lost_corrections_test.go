@@ -22,6 +22,7 @@ import (
 func TestSinkStopsIfARestoreLosesTheCorrectionsThatItCountsOn(t *testing.T) {
 	t.Parallel()
 	o, l, backup := startOpenSearch(t), startLab(t), t.TempDir()
+	o.declare(t, "*", unfitField)
 	writeAll := func(name, value string) map[string]string {
 		writes := map[string]string{}
 		for id := range 110 { // With such keys, under a hundred letters fit.
@@ -134,6 +135,7 @@ func (t *momentTrial) stopsAfterARestore(d sink.Destination) {
 func TestSinkStopsIfARestoreLosesOnlyAMoment(t *testing.T) {
 	t.Parallel()
 	o := startOpenSearch(t)
+	o.declare(t, "*", unfitField)
 	begin := func(t *testing.T, name string) *momentTrial {
 		return &momentTrial{t, startLab(t), o, t.TempDir(), sink.Config{Name: name, Kind: "opensearch", Snapshot: true, Log: slog.New(slog.DiscardHandler)}}
 	}

@@ -110,7 +110,9 @@ func TestRestoreOfOneIndexRevivesNoKeyOfAnother(t *testing.T) {
 
 func TestNumberWithAHugeExponentDoesNotHangOpenSearch(t *testing.T) {
 	t.Parallel()
-	h := takeOver(t, startOpenSearch(t).destination(t, "loads"), "only")
+	o := startOpenSearch(t)
+	o.declare(t, "loads", `"weight":{"type":"long"}`)
+	h := takeOver(t, o.destination(t, "loads"), "only")
 	must(t, h.apply(10, put(10, "a", `{"weight":1}`), put(10, "b", `{"weight":"1e-4"}`)))
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()

@@ -82,7 +82,7 @@ func generatedSpellings(t *testing.T) map[string]*time.Time {
 func generatedDates(t *testing.T, o openSearchSystem) {
 	spellings := generatedSpellings(t)
 	for index, first := range map[string]string{"dashed": `"2027-01-04"`, "slashed": `"2027/01/04"`} {
-		h := takeOver(t, o.destination(t, index), "only")
+		h := takeOver(t, o.destination(t, o.createAsBefore(t, index)), "only")
 		must(t, h.apply(10, put(10, first, `{"x":`+first+`}`)))
 		var changes []client.Change
 		for spelling := range spellings {

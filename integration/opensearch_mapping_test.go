@@ -19,7 +19,15 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
-// These are stories of TestOpenSearch.
+// These are stories of TestOpenSearch. Most are about an index of an earlier release, in which the sink chooses types.
+
+// createAsBefore makes an index as d2c6d7c4 did, and returns its name.
+func (o openSearchSystem) createAsBefore(t *testing.T, name string) string {
+	must(t, o.call("PUT", "/"+name+"-storage", []byte(`{"aliases":{"`+name+`":{"filter":{"term":{"deleted":false}}}},"mappings":{"properties":{
+		"key":{"type":"keyword"},"key_base64":{"type":"keyword"},"value_text":{"type":"text","fields":{"keyword":{"type":"keyword","ignore_above":256}}},
+		"value_base64":{"type":"binary"},"ts":{"type":"long"},"deleted":{"type":"boolean"},"rangefeed":{"type":"object","enabled":false}}}}`), nil))
+	return name
+}
 
 // expectCounts checks how many documents each query finds.
 func (o openSearchSystem) expectCounts(t *testing.T, alias string, want map[string]int) {
@@ -34,7 +42,7 @@ func (o openSearchSystem) expectCounts(t *testing.T, alias string, want map[stri
 }
 
 func searchesOfValues(t *testing.T, o openSearchSystem) {
-	h := takeOver(t, o.destination(t, "searched"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "searched")), "only")
 	for i, value := range []string{
 		`{"price":12,"total":0.5,"id":9007199254740993,"due":"2027-01-31","note":"2027-01-04","stops":[1,2.5],"origin":"Fresno"}`,
 		`{"price":12.75,"total":16777217.01,"id":9007199254740992,"due":"2027-02-01","note":"reefer, Fresno to Reno"}`,
@@ -49,14 +57,14 @@ func searchesOfValues(t *testing.T, o openSearchSystem) {
 		"value.id:9007199254740993": 1, "value.id:7": 1, "value.due:>=2027-02-01": 2, "value.due:2027-02-01": 1, "value.note:reefer": 1,
 	})
 
-	h = takeOver(t, o.table(t, o.URL, `scalars: {prefix: ""}`), "only")
+	h = takeOver(t, o.table(t, o.URL, o.createAsBefore(t, "scalars")+`: {prefix: ""}`), "only")
 	must(t, h.apply(10, put(10, "a", "12")), h.apply(20, put(20, "b", "12.75")))
 	o.expectCounts(t, "scalars", map[string]int{"value:>12": 1})
 }
 
 // Each field is a number in some bulks and a string in others. Either type takes both.
 func racingBulks(t *testing.T, o openSearchSystem) {
-	h := takeOver(t, o.destination(t, "raced"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "raced")), "only")
 	const rounds, documents = 10, 40
 	for round := range rounds {
 		for i := range documents {
@@ -72,7 +80,7 @@ func usersTemplate(t *testing.T, o openSearchSystem) {
 	must(t, o.call("PUT", "/_index_template/chosen", []byte(`{"index_patterns":["chosen-storage"],"template":{"mappings":{
 		"dynamic_templates":[{"codes":{"match_mapping_type":"string","mapping":{"type":"keyword"}}}],
 		"properties":{"value":{"properties":{"lat":{"type":"float"},"raw":{"type":"object","enabled":false},"lines":{"type":"nested"}}}}}}}`), nil))
-	h := takeOver(t, o.destination(t, "chosen"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "chosen")), "only")
 	must(t, h.apply(10, put(10, "a", `{"lat":36.7378123,"city":"Los Banos","n":1,"raw":{"id":9007199254740993},"lines":[{"id":9007199254740993}]}`)))
 	must(t, h.apply(20, put(20, "b", `{"n":1.5}`)))
 	o.expectCounts(t, "chosen", map[string]int{"value.lat:>36": 1, "value.city:Los": 0, `value.city:"Los Banos"`: 1, "value.n:>1": 1})
@@ -87,13 +95,13 @@ func firstLargeIntegers(t *testing.T, o openSearchSystem) {
 		"ids_in_strict": `"dynamic":"strict","properties":{"value":{"type":"object","dynamic":"true"}}`,
 	} {
 		must(t, o.call("PUT", "/_index_template/"+name, []byte(`{"index_patterns":["`+name+`-storage"],"template":{"mappings":{`+mappings+`}}}`), nil))
-		h := takeOver(t, o.destination(t, name), "only")
+		h := takeOver(t, o.destination(t, o.createAsBefore(t, name)), "only")
 		must(t, h.apply(10, put(10, "a", `{"id":9007199254740993}`), put(10, "b", `{"id":9007199254740992}`)))
 		o.expectCounts(t, name, map[string]int{"value.id:9007199254740993": 1, "value.id:>9007199254740992": 1})
 	}
 	must(t, takeOver(t, o.destination(t, "ids_by_regex"), "next").apply(20, put(20, "c", `{"id":"A1"}`))) // The user's keyword has won.
 
-	h := takeOver(t, o.destination(t, "ids"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "ids")), "only")
 	h.setAside = true
 	must(t, h.apply(10, put(10, "a", `{"ref":7}`), put(10, "b", `{"ref":"9007199254740993"}`), put(10, "c", `{"hash":18446744073709551615}`), put(10, "d", `{"wei":100000000000000000000}`)))
 	o.expectCounts(t, "ids", map[string]int{
@@ -102,7 +110,7 @@ func firstLargeIntegers(t *testing.T, o openSearchSystem) {
 }
 
 func numbersInQuotes(t *testing.T, o openSearchSystem) {
-	h := takeOver(t, o.destination(t, "quoted"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "quoted")), "only")
 	must(t, h.apply(10,
 		put(10, "a", `{"n":"9","amount":"9.50","zip":"93701","id":"A1","title":"Up","userId":1}`),
 		put(10, "b", `{"n":10,"amount":"100.25","zip":"K1A 0B1","id":7,"title":1776,"userId":9007199254740993}`)))
@@ -113,7 +121,7 @@ func numbersInQuotes(t *testing.T, o openSearchSystem) {
 }
 
 func addresses(t *testing.T, o openSearchSystem) {
-	h := takeOver(t, o.destination(t, "addresses"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "addresses")), "only")
 	for i, value := range []string{
 		`{"postcode":"93701","postal":"93701","houseNumber":"9","house_no":"9","apt":"4","phone":"5550100"}`,
 		`{"postcode":93702,"postal":93702,"houseNumber":10,"house_no":10,"apt":5,"phone":5550101}`,
@@ -135,6 +143,7 @@ func mixedKinds(t *testing.T, o openSearchSystem) {
 		"dues":    {`{"due":"2027/01/04"}`, `{"due":"on delivery"}`, "search them as value.due.text", "value.due.text:delivery"},
 		"blanks":  {`{"a":"","b":"8","c":"","eta":""}`, `{"a":10,"b":10,"c":"2027-03-01","eta":10}`, "value.eta is a keyword", `value.a:10 AND value.b:10 AND value.c:"2027-03-01" AND value.eta:10`},
 	} {
+		o.createAsBefore(t, name)
 		must(t, l.commit(t.Context(), map[string]string{name + "/1": c.first}))
 		l.startSink(t, o, name, "--until", l.now(t).String()).expectExit(t, 0, "")
 		must(t, l.commit(t.Context(), map[string]string{name + "/2": c.second}))
@@ -149,18 +158,18 @@ func mixedKinds(t *testing.T, o openSearchSystem) {
 
 func TestOpenSearchTakesAFieldThatChangesItsKind(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "The OpenSearch sink refuses a value that the type of its field cannot compare", "value.n is a double") {
+	if knownbug.Expected(t, "An OpenSearch index of an earlier release refuses a value that the guessed type of its field cannot compare", "value.n is a double") {
 		return
 	}
 	o := startOpenSearch(t)
-	h := takeOver(t, o.destination(t, "mixed"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "mixed")), "only")
 	must(t, h.apply(10, put(10, "a", `{"n":0,"due":"2027-01-04"}`)), h.apply(20, put(20, "b", `{"n":9007199254740993,"due":"soon"}`)))
 	o.expectCounts(t, "mixed", map[string]int{"value.n:>9007199254740992": 1, "value.due:soon": 1, "value.due:>2027-01-03": 1})
 }
 
 // Each set of values is sent in every order, each time to a field of its own.
 func everyOrderOfArrival(t *testing.T, o openSearchSystem) {
-	h := takeOver(t, o.destination(t, "orders"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "orders")), "only")
 	for i, c := range []struct {
 		name   string
 		values []string
@@ -207,7 +216,7 @@ func textWithoutWords(t *testing.T, o openSearchSystem) {
 	must(t, o.call("PUT", "/_ingest/pipeline/idle", []byte(`{"processors":[]}`), nil))
 	must(t, o.call("PUT", "/_index_template/wordless", []byte(`{"index_patterns":["wordless_piped-storage"],"template":{"settings":{"default_pipeline":"idle"}}}`), nil))
 	for _, index := range []string{"wordless", "wordless_piped"} {
-		h := takeOver(t, o.destination(t, index), "only")
+		h := takeOver(t, o.destination(t, o.createAsBefore(t, index)), "only")
 		must(t, h.apply(10,
 			put(10, "first", `{"blank":"","pallets":"8","eta":"","odd":"2027-02-30","title":""}`),
 			put(10, "strings", `{"blank":"yes","pallets":"XL","eta":"TBD","title":1776}`), put(10, "booleans", `{"blank":true,"eta":false}`)))
@@ -221,11 +230,11 @@ func textWithoutWords(t *testing.T, o openSearchSystem) {
 
 func TestOpenSearchFindsNumbersAndDatesInAFieldOfText(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A range in OpenSearch can miss numbers and dates in a field of text", "finds 0 documents in spelled") {
+	if knownbug.Expected(t, "In an OpenSearch index of an earlier release, a range can be wrong about numbers and dates in a field of text", "finds 0 documents in spelled") {
 		return
 	}
 	o := startOpenSearch(t)
-	must(t, takeOver(t, o.destination(t, "spelled"), "only").apply(10,
+	must(t, takeOver(t, o.destination(t, o.createAsBefore(t, "spelled")), "only").apply(10,
 		put(10, "a", `{"pallets":"8","answer":"yes","extra":"none","due":""}`),
 		put(10, "b", `{"pallets":"10","answer":10,"extra":"2027-03-01","due":"2027/03/01"}`)))
 	o.expectCounts(t, "spelled", map[string]int{
@@ -234,7 +243,7 @@ func TestOpenSearchFindsNumbersAndDatesInAFieldOfText(t *testing.T) {
 }
 
 func textTakesEverything(t *testing.T, o openSearchSystem) {
-	h := takeOver(t, o.destination(t, "lenient"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "lenient")), "only")
 	for i, value := range []string{
 		`{"answer":"yes","size":"M","extra":"(none)","due":"On delivery","eta":"","date":"Jun 12 1998"}`,
 		`{"answer":10,"size":10,"extra":"2027-03-01","due":"2027-01-31","eta":"TBD","date":"1999-01-04"}`,
@@ -252,7 +261,7 @@ func textTakesEverything(t *testing.T, o openSearchSystem) {
 
 // OpenSearch passes over what it cannot read in these fields, so the sink must let through only what it can.
 func spellingsOfDates(t *testing.T, o openSearchSystem) {
-	h := takeOver(t, o.destination(t, "spellings"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "spellings")), "only")
 	sameDay := []string{`"2027-01-04 10:00:00"`, `"2027-01-04"`, `"20270104"`, `20270104`, `1799056800000`, `"1799056800000"`, `1799056800000.5`, `"2027/01/04"`, `"2027/01/04 10:00:00"`, `"2027-01-04T10"`}
 	for _, clock := range []string{"10:00", "10:00:00", "10:00:00.5", "10:00:00,123", "10:00:00.12345", "10:00:00.123456789"} {
 		for _, zone := range []string{"", "Z", "+01", "-0130", "+01:00", " +0100", "UTC", " UTC", " GMT", " +0000 UTC", "Europe/Paris"} {
@@ -289,7 +298,7 @@ func convertingPipeline(t *testing.T, o openSearchSystem) {
 		direct.ServeHTTP(w, r)
 	}))
 	t.Cleanup(proxy.Close)
-	d := o.table(t, proxy.URL, `converted: {prefix: ""}`)
+	d := o.table(t, proxy.URL, o.createAsBefore(t, "converted")+`: {prefix: ""}`)
 	must(t, takeOver(t, d, "first").apply(10, put(10, "a", `{"price":"$10.50","kg":"n/a","netKg":"n/a","costPerStop":"n/a","stage":"n/a"}`), put(10, "b", `{"stage":"10"}`)))
 	o.expectCounts(t, "converted", map[string]int{"value.price:>9": 1, "value.stage:10": 1})
 	for _, name := range []string{"kg", "netKg", "costPerStop"} {
@@ -312,7 +321,7 @@ func permutations(values []string) (all [][]string) {
 }
 
 func largeIDAfterASmallOne(t *testing.T, o openSearchSystem) {
-	h := takeOver(t, o.destination(t, "replies"), "only")
+	h := takeOver(t, o.destination(t, o.createAsBefore(t, "replies")), "only")
 	must(t, h.apply(10, put(10, "a", `{"parent":0}`)), h.apply(20, put(20, "b", `{"parent":1798761600123456789}`)))
 	o.expectCounts(t, "replies", map[string]int{"value.parent:1798761600123456789": 1, "value.parent:1798761600123456788": 0})
 }
@@ -324,7 +333,7 @@ func guessedNumbers(t *testing.T, o openSearchSystem) {
 	}
 	// loadAsBefore leaves what a release without the templates did.
 	loadAsBefore := func(name string, values ...string) {
-		run(name).expectExit(t, 0, "")
+		run(o.createAsBefore(t, name)).expectExit(t, 0, "")
 		index, id := "/"+name+"-storage", "~progress:"+name+".0"
 		var progress map[string]map[string]json.RawMessage
 		must(t, o.call("PUT", index+"/_mapping", []byte(`{"dynamic_templates":[]}`), nil), o.call("GET", index+"/_source/"+id, nil, &progress))
@@ -353,6 +362,7 @@ func guessedNumbers(t *testing.T, o openSearchSystem) {
 	refused := run("rounded")
 	refused.expectExit(t, 1, "value.price is a long")
 
+	o.declare(t, "reloaded", `"price":{"type":"double"},"in.total":{"type":"double"}`)
 	run("reloaded", "--prefix", "rounded/").expectExit(t, 0, "")
 	o.expectCounts(t, "reloaded", map[string]int{"value.price:>12": 1, "value.in.total:>16777217": 1})
 
@@ -368,7 +378,7 @@ func widestTable(t *testing.T, o openSearchSystem) {
 	}
 	h := takeOver(t, o.table(t, o.URL, `wide: {prefix: "", columns: {`+strings.Join(columns, ", ")+`}}`), "only")
 	must(t, h.apply(10, put(10, "a", "{"+strings.Join(fields, ",")+"}")))
-	o.expectCounts(t, "wide", map[string]int{"c499:Fresno": 1, "value.c499:Fresno": 1})
+	o.expectCounts(t, "wide", map[string]int{"c499:Fresno": 1, "Fresno": 1})
 	refusesToOpen(t, o.table(t, o.URL, `long: {prefix: "", index: `+strings.Repeat("x", 240)+`}`), "at most 225 bytes")
 }
 

@@ -30,6 +30,11 @@ func startOpenSearch(t testing.TB) openSearchSystem {
 	return openSearchSystem{outside.StartOpenSearch(t)}
 }
 
+// declare puts an index template that gives fields of "value" their types.
+func (o openSearchSystem) declare(t testing.TB, name, fields string) {
+	must(t, o.call("PUT", "/_index_template/for_"+strings.Trim(name, "*"), []byte(`{"index_patterns":["`+name+`-storage"],"template":{"mappings":{"properties":{"value":{"properties":{`+fields+`}}}}}}`), nil))
+}
+
 func (o openSearchSystem) flags(name string) []string {
 	return []string{"opensearch", "--url", o.URL, "--index", name}
 }
@@ -40,8 +45,10 @@ func (o openSearchSystem) destination(t testing.TB, name string) sink.Destinatio
 	return d
 }
 
-// unfit has a field without a name, which no mapping takes.
-func (openSearchSystem) unfit() []byte { return []byte(`{"":1}`) }
+// unfitField must be declared for an index to refuse unfit. Otherwise it takes every value.
+const unfitField = `"unfit":{"type":"long"}`
+
+func (openSearchSystem) unfit() []byte { return []byte(`{"unfit":{}}`) }
 
 func (o openSearchSystem) call(method, path string, body []byte, out any) error {
 	req, err := http.NewRequest(method, o.URL+path, bytes.NewReader(body))
@@ -117,8 +124,8 @@ func TestOpenSearch(t *testing.T) {
 	})
 
 	t.Run("SlowNumeralIsRefusedOnlyInAFieldThatWouldParseIt", func(t *testing.T) {
+		o.declare(t, "numerals", `"size":{"type":"unsigned_long"},"in.n":{"type":"long"}`)
 		h := takeOver(t, o.destination(t, "numerals"), "only")
-		must(t, o.call("PUT", "/numerals-storage/_mapping", []byte(`{"properties":{"value":{"properties":{"size":{"type":"unsigned_long"},"in.n":{"type":"long"}}}}}`), nil))
 		digits := `"0.` + strings.Repeat("1", 20_000) + `"`
 		want := map[string]string{"a": `{"in":{"n":1}}`, "d": `{"text":` + digits + `,"in":{"n":1e-20000}}`}
 		h.setAside = true
@@ -274,6 +281,9 @@ func TestOpenSearch(t *testing.T) {
 		"MixedKindsAreRefusedUntilTheAdviceIsFollowed":      mixedKinds,
 		"IndexWithGuessedNumbersIsNeverSilentlyWrong":       guessedNumbers,
 		"BulksShrinkToALimitOnRequests":                     limitOnRequests,
+		"FieldHasATypeOnlyOnceItHasAColumn":                 undeclaredFields,
+		"NoShapeOfJSONIsRefused":                            everyShape,
+		"TemplateGivesTypesToJustTheFieldsThatItDeclares":   declaredInATemplate,
 		"WidestTableLoads":                                  widestTable,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })
@@ -286,6 +296,7 @@ func TestOpenSearch(t *testing.T) {
 	})
 
 	t.Run("NamesTheKeyOfADocumentThatDoesNotFitTheMapping", func(t *testing.T) {
+		o.declare(t, "mapping", `"price":{"type":"double"}`)
 		h := takeOver(t, o.destination(t, "mapping"), "only")
 		must(t, h.apply(10, put(10, "a", `{"price":1}`)))
 		err := h.apply(20, put(20, "b", "{\n\"price\": 2\n}"), put(20, "c", `{"price":"ask"}`))

@@ -53,16 +53,23 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	if misfit != nil {
 		return dst, misfit
 	}
-	if (t.Value == tables.JSON || t.Value == tables.Any) && isTooDeep(c.Value) {
-		return dst, errTooDeep
-	}
-	if (t.Value == tables.JSON || t.Value == tables.Any) && hasTinyNumber(c.Value) {
-		return dst, errTinyNumber
-	}
-	if err := e.mappings[t.Name].checkExact(t, c); err != nil {
+	if err := e.mappings[t.Name].checkValue(t, c); err != nil {
 		return dst, err
 	}
 	return e.appendRow(dst, t, c), nil
+}
+
+// checkValue returns the reason why the fields of a value cannot be indexed, if they are to be.
+func (m mapping) checkValue(t *tables.Table, c client.Change) error {
+	switch {
+	case t.Value != tables.JSON && t.Value != tables.Any || !m.looksIntoValues():
+		return nil
+	case isTooDeep(c.Value):
+		return errTooDeep
+	case hasTinyNumber(c.Value):
+		return errTinyNumber
+	}
+	return m.checkExact(t, c)
 }
 
 var errTooDeep = fmt.Errorf("its value is over %d levels deep, where each dot in a field's name is one", maxDepth)
@@ -128,13 +135,24 @@ func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte
 	}
 	dst = strconv.AppendUint(append(dst, `,"ts":"`...), uint64(c.TS), 10)
 	dst = strconv.AppendBool(append(dst, `","deleted":`...), c.Delete)
-	if !c.Delete {
+	declared := e.mappings[t.Name].isDeclared()
+	switch {
+	case c.Delete:
+	case !declared || t.Value != tables.JSON && (t.Value != tables.Any || !tables.IsJSON(c.Value)):
 		dst = appendValue(append(dst, ','), t.Value, c.Value)
+	case isParsable(c.Value):
+		dst = appendWords(appendValue(append(dst, ','), t.Value, c.Value), c.Value)
+	default:
+		dst = appendWords(ndjson.AppendField(append(dst, ','), "value_text", c.Value), c.Value)
 	}
 	for i, column := range t.Columns {
-		if !e.row[i].Null {
+		switch cell := e.row[i]; {
+		case cell.Null:
+		case column.Type.Kind == tables.JSONKind && !isParsable(cell.Bytes):
+			dst = ndjson.AppendField(append(dst, ','), column.Name, cell.Bytes)
+		default:
 			dst = append(append(append(dst, `,"`...), column.Name...), `":`...)
-			dst = column.Type.AppendJSON(dst, e.row[i])
+			dst = column.Type.AppendJSON(dst, cell)
 		}
 	}
 	return append(dst, "}\n"...)

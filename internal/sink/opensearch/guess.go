@@ -10,7 +10,8 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 )
 
-// This file chooses the type of a new field of a value, from the field's name and the kind of its first content.
+// This file serves only the indexes that earlier releases created, which cannot be made to refuse a query on a field without a type.
+// It chooses the type of a new field of a value, from the field's name and the kind of its first content.
 // Whether a string of digits counts as a number depends on the name alone, and so never on which string came first.
 
 // These match a field's path, both here and in OpenSearch's dynamic templates.
@@ -102,6 +103,9 @@ func (m mapping) fieldForString(path, text string) object {
 func (w *writer) newFields(c client.Change) map[string]object {
 	t := w.d.set.Lookup(c.Key)
 	m, fields := w.encoder.mappings[t.Name], map[string]object{}
+	if m.isDeclared() {
+		return nil
+	}
 	eachScalar(t, c.Value, func(path, text string, quoted bool) {
 		if _, seen := fields[path]; seen || !m.wouldGuess(path) || hasBlankName(path) {
 			return

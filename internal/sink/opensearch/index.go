@@ -25,7 +25,7 @@ const (
 	minFetchDocuments, maxFetchDocuments = 2, 64
 	fetchBytes                           = 8 << 20
 
-	// An index may have 1,000 fields by default, and a text column takes four: itself, its source in the value, and the keyword of each.
+	// An index may have 1,000 fields by default, and a text column takes up to four: itself, its source in the value, and the keyword of each.
 	// So a table with over manyColumns gets room for the most columns that a file may have, unless the user has set that limit.
 	manyColumns  = 100
 	wideSettings = `{"index.mapping.total_fields.limit":3000}`
@@ -48,7 +48,7 @@ func fieldMapping(t tables.Type) object {
 	case tables.TimestampKind, tables.DateKind:
 		return object{"type": "date"}
 	default:
-		return object{"type": "object", "enabled": false}
+		return unindexed()
 	}
 }
 
@@ -197,16 +197,21 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 		"value_base64": object{"type": "binary"},
 		"ts":           object{"type": "long"},
 		"deleted":      object{"type": "boolean"},
-		"rangefeed":    object{"type": "object", "enabled": false},
+		"rangefeed":    unindexed(),
+		wordsField:     object{"type": "text"},
 	}
 	for _, c := range t.Columns[:min(len(t.Columns), manyColumns)] { // mapColumns makes room for the others.
 		fields[c.Name] = fieldMapping(c.Type)
 	}
-	mappings := object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields}
-	if t.Value == tables.Text { // Or a first value that looks like a date would have all other text refused.
-		mappings["date_detection"] = false
+	searched := []string{wordsField, "value_text", "key"} // The default, "*", would count as a field without a type.
+	if t.Value == tables.Text {
+		searched = append(searched, "value")
 	}
-	body, _ := json.Marshal(object{"aliases": object{t.Index: object{"filter": json.RawMessage(aliasFilter)}}, "mappings": mappings})
+	body, _ := json.Marshal(object{
+		"aliases":  object{t.Index: object{"filter": json.RawMessage(aliasFilter)}},
+		"settings": object{"index.query.parse.allow_unmapped_fields": false, "index.query.default_field": searched},
+		"mappings": object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields},
+	})
 	err := d.call(ctx, http.MethodPut, storage(t), body, nil)
 	if status(err) != http.StatusBadRequest {
 		return err

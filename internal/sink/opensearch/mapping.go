@@ -16,7 +16,8 @@ import (
 )
 
 // A field has one type for good. Left to itself, OpenSearch makes a long of 12, which cuts the fraction off a later 12.75.
-// So the sink chooses the type of each field that the user has chosen none for. Text that began with words takes every value.
+// So in an index of an earlier release, where a query on a field without a type would find nothing in silence, the sink chooses the type
+// of each field that the user has chosen none for. Text that began with words takes every value.
 // The sink marks the other fields, and refuses a value that a search of one could miss. See journal/opensearch-mapping.md.
 
 // exactMark is that mark. It is in the field's "meta", where a user can take it off.
@@ -130,6 +131,10 @@ func (m *mapping) add(path string, definition json.RawMessage) error {
 	return err
 }
 
+func (m mapping) hasTemplate(name string) bool {
+	return slices.ContainsFunc(m.Templates, func(template object) bool { return template[name] != nil })
+}
+
 // wouldGuess reports whether a path has no field yet, and OpenSearch would make one for it.
 func (m mapping) wouldGuess(path string) bool {
 	if _, mapped := m.inValue[path]; mapped {
@@ -202,7 +207,10 @@ func (d *Destination) addFields(ctx context.Context, t *tables.Table, fields map
 // them, it also marks the fields that OpenSearch may have guessed. The state must have been read before this call.
 func (d *Destination) mapValues(ctx context.Context, t *tables.Table, state indexState) (mapping, error) {
 	m, err := d.readMapping(ctx, t)
-	if err != nil || slices.ContainsFunc(m.Templates, func(template object) bool { return template[numbersTemplate] != nil }) {
+	switch {
+	case err == nil && m.isDeclared():
+		return d.closeMapping(ctx, t, m)
+	case err != nil || m.hasTemplate(numbersTemplate):
 		return m, err
 	}
 	guessed := map[string]object{}

@@ -97,6 +97,9 @@ func (m mapping) findRounded(t *tables.Table, c client.Change, rounded map[strin
 
 // checkExact returns an error if a marked field cannot hold a value of this change.
 func (m mapping) checkExact(t *tables.Table, c client.Change) error {
+	if m.isDeclared() { // It has no such field.
+		return nil
+	}
 	rounded := map[string]string{}
 	m.findRounded(t, c, rounded)
 	return m.roundingError(t, rounded)

@@ -1,0 +1,38 @@
+# In OpenSearch, only the user gives a field a type
+
+[Four rules for guessing types](opensearch-mapping.md) each left ranges that missed rows, and the later ones refused ordinary data. Only the query knows whether `"10"` is meant as a number.
+So in a new index `value` is stored and not indexed, `index.query.parse.allow_unmapped_fields` is off, and types come from columns or an index template.
+
+## Keeping `value.origin:Fresno`
+
+We wanted that search to work with no set-up, while a range on the same field fails. We reasoned about these, and ran none:
+
+| Option | Why not |
+|---|---|
+| Text or a keyword for every field | A range compares spellings, in silence. No setting of an index turns ranges off |
+| `flat_object` | The same |
+| A keyword whose normalizer pads numerals | It finds no word within a string, and dates have several spellings |
+| A `completion` field for each path, which refuses ranges | It matches only whole inputs, so it would miss words and phrases in silence. It needs an alias for each path, and an index has at most 1,000 |
+| JSON's own kind as the type | A quoted amount is then text, and a field that changes its kind stops the sink |
+
+So that search needs a column or a line in a template, and `q=Fresno` needs nothing.
+
+## What we tried, on OpenSearch 2.19
+
+| For | Choice | Finding |
+|---|---|---|
+| The error | `allow_unmapped_fields: false` | Query strings, `range`, `term`, `match`, `multi_match`, `exists`, sorting and aggregations all fail, and name the field |
+| The search by words | The default field `*` | It counts as a field without a type, so every such search failed. The index lists its default fields |
+| The words | The sink lists a value's scalars in `@words` | `copy_to` needs a mapped field. We did not exclude the list from `_source`, since OpenSearch then writes the rest anew, numbers too. So a document has up to twice the bytes |
+| A template that maps `value` | The sink maps `value` only after it has created the index | It then sees what the template has said, with no right to read templates |
+| Dynamic templates | They apply only under an explicit `"dynamic": true`, and the sink's own, last, leave all else unindexed | Such a field is a disabled object, on which `exists` finds nothing and gives no error. So a template for all indexes must not turn this on by itself |
+| JSON that OpenSearch cannot parse | It goes to `value_text` | A repeated name, a long number and deep nesting no longer stop the sink |
+| The mark of such an index | The field `@words` | Any `PUT` of `_meta` would remove a mark there. A field stays |
+
+## Indexes that are already there
+
+We meant to delete the guessing. But `allow_unmapped_fields` cannot change while an index is open, so there a new field without a type would be missed in silence.
+Left to the dynamic templates that such an index has, a new field would round its first large id, and make text of a quoted amount, both of which d2c6d7c4 gets right.
+So the guessing stays for those indexes alone, with its tests. Delete it once they need no longer be served.
+
+**Tests.** The stories in `integration/opensearch_declared_test.go`.
