@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -84,6 +85,35 @@ func TestKafkaSinkUnderTheBrokersSettings(t *testing.T) {
 		_, err := admin.CreateTopic(t.Context(), 1, -1, map[string]*string{"max.message.bytes": new("200"), "flush.messages": new("1")}, "tiny.checkpoints")
 		must(t, err)
 		run(t, "tiny", "--debezium").expectExit(t, 1, "too large for topic tiny.checkpoints; raise that topic's max.message.bytes")
+	})
+
+	t.Run("NoBatchIsLargerThanASegment", func(t *testing.T) {
+		settings := map[string]*string{"max.message.bytes": new("10485760"), "segment.bytes": new("1048576"), "flush.messages": new("1")}
+		_, err := admin.CreateTopic(t.Context(), 4, -1, settings, "segments")
+		want := numbered("segments/n", 0, 30, 300_000)
+		want["segments/1"] = "due"
+		must(t, err, l.commit(t.Context(), want))
+		run(t, "segments").expectExit(t, 0, "")
+
+		want["segments/large"] = document(1, 1_500_000)
+		must(t, l.commit(t.Context(), map[string]string{"segments/large": want["segments/large"]}))
+		refused := run(t, "segments")
+		refused.expectExit(t, 1, `key "segments/large"`)
+		refused.expectExit(t, 1, "segment.bytes is 1048576")
+		alter(t, kadm.AlterConfig{Name: "segment.bytes", Value: new("10485760")}, "segments")
+		eventually(t, "the broker shows the new size", func() error {
+			found, err := admin.DescribeTopicConfigs(t.Context(), "segments")
+			if err == nil && !slices.ContainsFunc(found[0].Configs, func(c kadm.Config) bool { return c.Key == "segment.bytes" && c.MaybeValue() == "10485760" }) {
+				err = errors.New("it has the old one")
+			}
+			return err
+		})
+		run(t, "segments").expectExit(t, 0, "")
+		sameRows(t, k.read(t, "segments").rows, want)
+	})
+
+	t.Run("LoginToAListenerWithoutOneStopsTheSink", func(t *testing.T) {
+		run(t, "stock", "--sasl", "scram-sha-256", "--sasl-user", "me", "--sasl-password", "mine").expectExit(t, 1, "takes a login")
 	})
 
 	t.Run("LoneBrokerMustShowItsTransactionLog", func(t *testing.T) {

@@ -76,7 +76,7 @@ func everyShape(t *testing.T, o openSearchSystem) {
 		`18446744073709551616`, `1e400`, `1e-400000000`, `"1e-400000000"`, `"0.` + times("1", 20_000) + `"`, `"` + times("x", 100_000) + `"`, `"\u0000\n\ud83d\ude9a"`,
 		"{" + strings.Join(manyFields, ",") + "}", times(`{"a":`, 50) + "1" + times("}", 50), times("9", 1000), `{"` + times("n", 50_000) + `":1}`,
 	}
-	others := []string{`{"a":1,"a":2}`, `{"a":1,"\u0061":2}`, times("[", 2000) + times("]", 2000), times("9", 1001), `{"` + times("n", 50_001) + `":1}`}
+	others := []string{`{"` + times("a.", 5000) + `b":1}`, `{"a":1,"a":2}`, `{"a":1,"\u0061":2}`, times("[", 2000) + times("]", 2000), times("9", 1001), `{"` + times("n", 50_001) + `":1}`}
 	for index, description := range map[string]string{"shapes_any": `value: any`, "shapes_json": `columns: {x: json}`} {
 		h, want := takeOver(t, o.table(t, o.URL, index+`: {prefix: "", `+description+`}`), "only"), map[string]string{}
 		var changes []client.Change

@@ -284,6 +284,8 @@ func TestOpenSearch(t *testing.T) {
 		"FieldHasATypeOnlyOnceItHasAColumn":                 undeclaredFields,
 		"NoShapeOfJSONIsRefused":                            everyShape,
 		"TemplateGivesTypesToJustTheFieldsThatItDeclares":   declaredInATemplate,
+		"AnswerThatCannotChangeStopsTheSink":                lastingAnswers,
+		"BulksShrinkToALimitOnMemory":                       limitOnMemory,
 		"WidestTableLoads":                                  widestTable,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })

@@ -63,6 +63,9 @@ func newBucketWith(location, endpoint, region string, keys *credentials.Credenti
 	if s3utils.IsS3ExpressBucket(name) {
 		return nil, errDirectoryBucket
 	}
+	if err := s3utils.CheckValidBucketName(name); err != nil {
+		return nil, fmt.Errorf("%q cannot name a bucket: %w", name, err)
+	}
 	client, err := minio.New(u.Host, &minio.Options{
 		Secure: u.Scheme == "https",
 		Region: cmp.Or(region, os.Getenv("AWS_REGION")),
@@ -261,8 +264,15 @@ func (b *bucket) classify(name string, err error) error {
 		err = fs.ErrNotExist
 	case minio.PreconditionFailed:
 		err = fs.ErrExist
-	case minio.NoSuchBucket, minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch, minio.NotImplemented:
+	case minio.NoSuchBucket, minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch, minio.NotImplemented,
+		minio.AllAccessDisabled, "AccountProblem", "NotSignedUp", "InvalidPayer", minio.MethodNotAllowed, minio.InvalidArgument:
 		err = RefusedError{err}
+	case minio.AuthorizationHeaderMalformed, minio.InvalidRegion, "PermanentRedirect", "IllegalLocationConstraintException":
+		err = RefusedError{fmt.Errorf("%w; check AWS_REGION and the S3 endpoint", err)}
+	case minio.InvalidBucketName, minio.XMinioInvalidObjectName, "XMinioInvalidResourceName", "KeyTooLongError":
+		err = RefusedError{fmt.Errorf("%w; choose another bucket or prefix", err)}
+	case "KMS.DisabledException", "KMS.NotFoundException", "KMS.KMSInvalidStateException", "KMS.InvalidKeyUsageException":
+		err = RefusedError{fmt.Errorf("%w; check the key of the bucket's encryption", err)}
 	case minio.InvalidObjectState:
 		err = RefusedError{fmt.Errorf("%w: %w", ErrArchived, err)}
 	default:

@@ -130,3 +130,20 @@ func TestLocationThatCannotWorkIsRefusedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAnswerThatNeedsAPersonIsARefusal(t *testing.T) {
+	for code, want := range map[string]bool{
+		"AuthorizationHeaderMalformed": true, "PermanentRedirect": true, "KeyTooLongError": true, "KMS.DisabledException": true, "AllAccessDisabled": true, "InvalidArgument": true,
+		"RequestTimeTooSkewed": false, "ConditionalRequestConflict": false, "BadDigest": false, "IncompleteBody": false,
+	} {
+		b := bucketOn(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "<Error><Code>"+code+"</Code></Error>", http.StatusBadRequest)
+		}))
+		if err := b.Write(t.Context(), "file", nil); err == nil || errors.As(err, new(RefusedError)) != want {
+			t.Errorf("%s gives %v, and should be a refusal: %t", code, err, want)
+		}
+	}
+	if _, err := newBucket("my lake/kv", "http://127.0.0.1"); err == nil {
+		t.Error("a name that no request can have is taken for a bucket's")
+	}
+}

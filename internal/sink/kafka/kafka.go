@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sr"
 
@@ -273,18 +272,4 @@ func (w *writer) admit(ctx context.Context, admin *kadm.Client, isolation kgo.Is
 		stored.Progress, err = w.checkTopics(ctx, admin, stored)
 	}
 	return stored, err
-}
-
-// classify makes fatal the errors that need a person. Being fenced is not one:
-// a transaction that timed out looks the same, and the stored progress tells them apart.
-func classify(err error) error {
-	for _, fatal := range []error{
-		kerr.SaslAuthenticationFailed, kerr.TopicAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed,
-		kerr.ClusterAuthorizationFailed, kerr.InvalidTopicException, kerr.InvalidTransactionTimeout, kerr.PolicyViolation, kerr.InvalidConfig,
-	} {
-		if errors.Is(err, fatal) {
-			return sink.Fatal(err)
-		}
-	}
-	return err
 }

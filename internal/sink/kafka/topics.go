@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -46,20 +45,20 @@ func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 	if err != nil {
 		return err
 	}
-	limits := map[string]int{}
+	limits := map[string]batchLimit{}
 	for _, name := range names {
-		if limits[name], err = strconv.Atoi(all[name]["max.message.bytes"]); err != nil {
+		if limits[name], err = all[name].batchLimit(); err != nil {
 			return fmt.Errorf("the broker did not give the max.message.bytes of topic %s", name)
 		}
 	}
-	w.maxProgressBytes = min(limits[progress], smallBatchBytes)
+	w.maxProgressBytes = min(limits[progress].bytes, smallBatchBytes)
 	var partitions int
 	for _, table := range w.tables.Tables {
 		t, err := newTableTopic(table, found[table.Topic], all[table.Topic])
 		if err != nil {
 			return fmt.Errorf("describe topic %s: %w", table.Topic, err)
 		}
-		t.maxBatchBytes = min(limits[t.name], maxBatchBytes)
+		t.maxBatchBytes, t.limitedBy = min(limits[t.name].bytes, maxBatchBytes), limits[t.name].setting
 		w.topics, w.byName[t.name], w.topicIDs[t.name] = append(w.topics, t), t, t.id
 		partitions += len(t.ends)
 	}
@@ -68,7 +67,7 @@ func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 			"load new topics with fewer, or share the tables among several sinks", partitions, maxPartitions))
 	}
 	for _, name := range w.sideTopics() {
-		t := &topic{name: name, id: found[name].ID.String(), maxBatchBytes: min(limits[name], smallBatchBytes), ends: make([]atomic.Int64, 1)}
+		t := &topic{name: name, id: found[name].ID.String(), maxBatchBytes: min(limits[name].bytes, smallBatchBytes), ends: make([]atomic.Int64, 1)}
 		w.sides, w.byName[name], w.sideIDs[name] = append(w.sides, t), t, t.id
 	}
 	return nil

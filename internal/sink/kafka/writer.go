@@ -32,6 +32,7 @@ type topic struct {
 	name, id      string
 	table         *tables.Table
 	maxBatchBytes int
+	limitedBy     string // The setting that gives that.
 	byKey         kgo.TopicPartitioner
 
 	// For each partition: the changes since its last checkpoint, and an offset
@@ -114,8 +115,11 @@ func (w *writer) producing(ctx context.Context) func(*kgo.Record) {
 // just been lowered, and the next connection keeps to it. But one record of a side topic cannot be made smaller.
 func (w *writer) explain(r *kgo.Record, err error) error {
 	size := len(r.Key) + len(r.Value) + batchOverheadBytes
-	if t := w.byName[r.Topic]; errors.Is(err, kerr.MessageTooLarge) && t != nil && t.table == nil && size > t.maxBatchBytes {
-		return sink.Fatal(fmt.Errorf("a record is too large for topic %s; raise that topic's max.message.bytes to at least %d: %w", r.Topic, 2*size, err))
+	if t, setting := w.byName[r.Topic], exceededSetting(err); setting != "" && t != nil && t.table == nil && size > t.maxBatchBytes {
+		return sink.Fatal(fmt.Errorf("a record is too large for topic %s; raise that topic's %s to at least %d: %w", r.Topic, setting, 2*size, err))
+	}
+	if errors.Is(err, kerr.InvalidTimestamp) { // A record that has only been held up gets a new time from the next connection.
+		err = fmt.Errorf("%w If this goes on, set this machine's clock, or raise the topic's message.timestamp.before.max.ms and message.timestamp.after.max.ms", err)
 	}
 	return fmt.Errorf("write to topic %s: %w", r.Topic, err)
 }
@@ -238,7 +242,7 @@ func (w *writer) encode(t *topic, c entry) (*kgo.Record, error) {
 	key := w.format.appendKey(w.arena.room(), t, c.Key)
 	both := w.format.appendChange(key, t, c)
 	if len(both) > t.maxBatchBytes-batchOverheadBytes {
-		return nil, fmt.Errorf("its record has %d bytes, too many for topic %s, whose max.message.bytes is %d", len(both), t.name, t.maxBatchBytes)
+		return nil, fmt.Errorf("its record has %d bytes, too many for topic %s, whose %s is %d", len(both), t.name, t.limitedBy, t.maxBatchBytes)
 	}
 	return w.arena.keep(t.name, both, len(key)), nil
 }
@@ -319,10 +323,10 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	progress, _ := json.Marshal(record)
 	last := &kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress}
 	produce(last)
-	if err := w.awaitAcks(ctx); errors.Is(err, kerr.MessageTooLarge) {
+	if err := w.awaitAcks(ctx); exceededSetting(err) != "" {
 		return sink.Fatal(fmt.Errorf("the sink's progress has %d bytes, with %d columns and %d dead letters, which is too much for topic %s; "+
-			"raise that topic's max.message.bytes if it is below %d, and otherwise share the tables among several sinks: %w",
-			len(progress), len(p.Columns), len(p.Letters), w.progressTopic(w.session.Partition.Index), smallBatchBytes, err))
+			"raise that topic's %s if it is below %d, and otherwise share the tables among several sinks: %w",
+			len(progress), len(p.Columns), len(p.Letters), w.progressTopic(w.session.Partition.Index), exceededSetting(err), smallBatchBytes, err))
 	} else if err != nil {
 		return err
 	}

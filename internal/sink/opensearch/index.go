@@ -213,7 +213,9 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 		"mappings": object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields},
 	})
 	err := d.call(ctx, http.MethodPut, storage(t), body, nil)
-	if status(err) != http.StatusBadRequest {
+	if status(err) == http.StatusNotFound && !d.opened.Load() {
+		return sink.Fatal(fmt.Errorf("create the index %s%s: %w; "+wrongURLRemedy, t.Index, StorageSuffix, err))
+	} else if status(err) != http.StatusBadRequest {
 		return err
 	}
 	// Another partition may have been quicker. An index without the alias is not this sink's.

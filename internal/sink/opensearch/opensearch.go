@@ -27,6 +27,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -59,6 +60,8 @@ type Destination struct {
 	// token tells this copy's aliases from another's.
 	token  string
 	fenced sync.Map // The last timeline in which each other partition was fenced.
+	// opened says that a connection has been made, and so the URL is right. A proxy may answer with 404 while OpenSearch restarts.
+	opened atomic.Bool
 }
 
 // New checks cfg. It does not connect.
@@ -160,6 +163,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		w.Close()
 		return nil, sink.Progress{}, err
 	}
+	d.opened.Store(true)
 	return w, p, nil
 }
 
@@ -221,38 +225,6 @@ func (d *Destination) readProgressIn(ctx context.Context, s sink.Session, t *tab
 	return found.Source.Record, found.revision, err
 }
 
-var errAnswerTooLarge = fmt.Errorf("OpenSearch's answer has over %d bytes", maxResponseBytes)
-
-type statusError struct {
-	status int
-	body   []byte
-}
-
-func (e *statusError) Error() string {
-	return fmt.Sprintf("OpenSearch answered %d: %.500s", e.status, e.body)
-}
-
-func status(err error) int {
-	if e, ok := errors.AsType[*statusError](err); ok {
-		return e.status
-	}
-	return 0
-}
-
-// asLimit marks the error of a bulk if a smaller one might succeed.
-func asLimit(err error) error {
-	answer, _ := errors.AsType[*statusError](err)
-	switch {
-	case status(err) == http.StatusRequestEntityTooLarge:
-		return sink.TooLarge("OpenSearch's http.max_content_length, or a proxy's limit on requests,", answer)
-	case status(err) == http.StatusRequestTimeout || status(err) == http.StatusGatewayTimeout:
-		return sink.TooSlow("the timeout of a proxy before OpenSearch", err)
-	case errors.Is(err, context.DeadlineExceeded):
-		return sink.TooSlow(fmt.Sprint("the sink's timeout of ", requestTimeout), err)
-	}
-	return err
-}
-
 // call makes a request, and decodes the answer into out unless that is nil.
 func (d *Destination) call(ctx context.Context, method, path string, body []byte, out any) error {
 	req, err := http.NewRequestWithContext(ctx, method, d.base+path, bytes.NewReader(body))
@@ -271,10 +243,8 @@ func (d *Destination) call(ctx context.Context, method, path string, body []byte
 		return err
 	case resp.StatusCode == http.StatusRequestEntityTooLarge: // Only a bulk of changes can be made smaller.
 		return sink.Fatal(fmt.Errorf("%s %s has %d bytes, so raise OpenSearch's http.max_content_length or a proxy's limit on requests: %w", method, path, len(body), &statusError{resp.StatusCode, answer}))
-	case resp.StatusCode == http.StatusUnauthorized:
-		return sink.Fatal(&statusError{resp.StatusCode, answer})
 	case resp.StatusCode >= http.StatusMultipleChoices:
-		return &statusError{resp.StatusCode, answer}
+		return failure(resp.StatusCode, answer)
 	case out == nil:
 		return nil
 	case len(answer) == maxResponseBytes:

@@ -199,9 +199,10 @@ func (w *writer) send(ctx context.Context, b bulk) error {
 
 func (w *writer) sendAndRetry(ctx context.Context, b bulk) error {
 	var untimed []client.Change
+	var busy error
 	rejected := map[rejection]bool{}
 	for try := range maxBulkTries {
-		again, busy, err := w.sendOnce(ctx, b, rejected)
+		again, why, err := w.sendOnce(ctx, b, rejected)
 		if err != nil {
 			return err
 		}
@@ -209,7 +210,7 @@ func (w *writer) sendAndRetry(ctx context.Context, b bulk) error {
 			return w.checkTimed(ctx, untimed)
 		}
 		untimed = append(untimed, again.untimed...)
-		if b = again; !busy {
+		if b, busy = again, why; busy == nil {
 			continue
 		}
 		select {
@@ -217,6 +218,9 @@ func (w *writer) sendAndRetry(ctx context.Context, b bulk) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	if isShortOfMemory(busy) {
+		return sink.TooSlow("OpenSearch's indexing_pressure.memory.limit, or a circuit breaker,", busy)
 	}
 	err := errors.New("OpenSearch keeps answering that it is too busy or out of disk, or that documents have just changed")
 	if t := w.d.set.Lookup(b.changes[0].Key); w.readsBack[t.Position] { // A document in another shard conflicts with its own replay for ever.
@@ -265,13 +269,13 @@ func mayBeRace(reason json.RawMessage) bool {
 	return json.Unmarshal(reason, &e) == nil && e.Type == "illegal_argument_exception"
 }
 
-// sendOnce returns what must be sent again, and whether to pause first. It adds to the bulk's earlier rejections.
-func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bool) (again bulk, busy bool, err error) {
+// sendOnce returns what must be sent again, and any answer that calls for a pause first. It adds to the bulk's earlier rejections.
+func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bool) (again bulk, busy, err error) {
 	items, err := w.sendBulk(ctx, b.body, len(b.changes), "", "_index", "_id")
 	if status(err) == http.StatusTooManyRequests {
-		return b, true, nil
+		return b, err, nil
 	} else if err != nil {
-		return bulk{}, false, err
+		return bulk{}, nil, err
 	}
 	var conflicts bulk
 	var unsure []client.Change
@@ -291,26 +295,26 @@ func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bo
 			conflicts.add(b.changes[i], append(conflicts.body, b.lines(i)...))
 		case http.StatusTooManyRequests:
 			again.add(b.changes[i], append(again.body, b.lines(i)...))
-			busy = true
+			busy = failure(item.Status, item.Error)
 		case http.StatusBadRequest:
 			switch r := (rejection{string(b.changes[i].Key), string(item.Error), b.changes[i].TS}); {
 			case isAboutIndex(item.Error):
 				err = &statusError{item.Status, item.Error}
 			case mayBeRace(item.Error) && !rejected[r]:
 				again.add(b.changes[i], append(again.body, b.lines(i)...))
-				rejected[r], busy = true, true
+				rejected[r], busy = true, failure(item.Status, item.Error)
 			default:
 				err = w.session.Refuse(b.changes[i], w.d.explain(ctx, w.d.set.Lookup(b.changes[i].Key), item))
 			}
 		default:
-			err = &statusError{item.Status, item.Error}
+			err = failure(item.Status, item.Error)
 		}
 		if err != nil {
-			return bulk{}, false, err
+			return bulk{}, nil, err
 		}
 	}
 	if err := w.checkRouted(ctx, unsure); err != nil {
-		return bulk{}, false, err
+		return bulk{}, nil, err
 	}
 	return again, busy, w.overwrite(ctx, conflicts, &again)
 }

@@ -23,15 +23,16 @@ import (
 
 const (
 	// maxBatchBytes is under the 1 MiB that nginx and others take by default.
-	maxBatchBytes  = 1_000_000
-	requestTimeout = time.Minute
-	maxRetryAfter  = 10 * time.Minute
-	secretPrefix   = "whsec_"
-	minSecretBytes = 24
-	maxAnswerBytes = 64 << 10
+	maxBatchBytes = 1_000_000
+	// A request that has timed out cannot be halved, since it may have been taken under its id. So its next try gets twice the time.
+	firstTimeout, maxTimeout = time.Minute, time.Hour
+	maxRetryAfter            = 10 * time.Minute
+	secretPrefix             = "whsec_"
+	minSecretBytes           = 24
+	maxAnswerBytes           = 64 << 10
 )
 
-var errTooLarge = errors.New("too large")
+var errTooLarge, errTooSlow = errors.New("too large"), errors.New("the request has timed out")
 
 // An endpoint takes requests that are signed as Standard Webhooks prescribes.
 type endpoint struct {
@@ -42,6 +43,8 @@ type endpoint struct {
 	taken atomic.Pointer[mark]
 	// tooLarge is the size of the smallest body that it has refused.
 	tooLarge atomic.Int64
+	// timedOut is how long the last request waited in vain, or zero once one has been taken.
+	timedOut atomic.Int64
 }
 
 func newEndpoint(address string) (*endpoint, error) {
@@ -49,7 +52,7 @@ func newEndpoint(address string) (*endpoint, error) {
 	if err != nil || to.Scheme != "http" && to.Scheme != "https" || to.Host == "" {
 		return nil, errors.New("the endpoint must be a URL that begins with https:// or http://") // The URL may hold a token.
 	}
-	e := &endpoint{url: to, client: http.Client{Timeout: requestTimeout}}
+	e := &endpoint{url: to}
 	// After most redirects a client sends GET with no body, and the success of that would lose the batch.
 	e.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	e.tooLarge.Store(math.MaxInt64)
@@ -89,15 +92,18 @@ func (e *endpoint) send(ctx context.Context, first mark, events [][]byte) error 
 	}
 	if err == nil {
 		e.taken.Store(&mark{first.stream, last})
+		e.timedOut.Store(0)
+	}
+	if errors.Is(err, errTooSlow) {
+		return fmt.Errorf("%w; it has %d events, from %.300s; if this goes on, raise the timeout of the endpoint or its proxy, or answer it with 413 to have it halved",
+			err, len(events), heading(events[0]))
 	}
 	if !errors.Is(err, errTooLarge) {
 		return err
 	}
 	if len(events) == 1 {
-		heading, _, _ := bytes.Cut(events[0], []byte(`,"value`))
-		heading, _, _ = bytes.Cut(heading, []byte(`,"before`))
 		return sink.Fatal(fmt.Errorf("%s refuses a request of %d bytes with the one event %.300s: raise its limit on the size of a body, or its proxy's, and start the sink again",
-			e.url.Host, len(body), heading))
+			e.url.Host, len(body), heading(events[0])))
 	}
 	e.tooLarge.Store(min(e.tooLarge.Load(), int64(len(body))))
 	half := len(events) / 2
@@ -107,8 +113,18 @@ func (e *endpoint) send(ctx context.Context, first mark, events [][]byte) error 
 	return e.send(ctx, mark{first.stream, first.event + uint64(half)}, events[half:])
 }
 
+// heading returns an event's start, which has its key and none of its values.
+func heading(event []byte) []byte {
+	event, _, _ = bytes.Cut(event, []byte(`,"value`))
+	event, _, _ = bytes.Cut(event, []byte(`,"before`))
+	return event
+}
+
 func (e *endpoint) post(ctx context.Context, id string, body []byte) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url.String(), bytes.NewReader(body))
+	timeout := min(max(2*time.Duration(e.timedOut.Load()), firstTimeout), maxTimeout)
+	limited, cancel := context.WithTimeoutCause(ctx, timeout, errTooSlow)
+	defer cancel()
+	req, err := http.NewRequestWithContext(limited, http.MethodPost, e.url.String(), bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -122,6 +138,10 @@ func (e *endpoint) post(ctx context.Context, id string, body []byte) error {
 	req.Header.Set(webhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	req.Header.Set(webhooks.HeaderWebhookSignature, signature)
 	resp, err := e.client.Do(req)
+	if err != nil && errors.Is(context.Cause(limited), errTooSlow) {
+		e.timedOut.Store(int64(timeout))
+		return fmt.Errorf("post to %s: %w after %s", e.url.Host, errTooSlow, timeout)
+	}
 	if err != nil {
 		return fmt.Errorf("post to %s: %w", e.url.Host, errors.Unwrap(err)) // The wrapper has the whole URL.
 	}
@@ -135,6 +155,8 @@ func (e *endpoint) post(ctx context.Context, id string, body []byte) error {
 		return errTooLarge
 	case code == http.StatusGone, e.taken.Load() == nil && code < 500 && code != http.StatusRequestTimeout && code != http.StatusTooManyRequests:
 		return sink.Fatal(fmt.Errorf("%w; check --to, which must not redirect, and that the endpoint has the same secret", err))
+	case code == http.StatusRequestTimeout, code == http.StatusGatewayTimeout:
+		err = fmt.Errorf("%w: %w", errTooSlow, err)
 	}
 	select {
 	case <-time.After(min(retryAfter(resp.Header.Get("Retry-After")), maxRetryAfter)):

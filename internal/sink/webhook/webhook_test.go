@@ -33,6 +33,9 @@ func (r *receiver) RoundTrip(req *http.Request) (*http.Response, error) {
 	if r.answer != nil {
 		r.answer(w, string(body))
 	}
+	if err := req.Context().Err(); err != nil {
+		return nil, err
+	}
 	if w.Code == http.StatusOK {
 		r.taken = append(r.taken, req.Header.Get("Webhook-Id")+" "+string(body))
 	}
@@ -173,4 +176,21 @@ func TestAHalvedBatchGetsThroughALimitOnTheRate(t *testing.T) {
 	if got := strings.Count(strings.Join(r.taken, "\n"), `"op":"put"`); err != nil || got != 1500 {
 		t.Errorf("%d changes arrived in %d requests, and the last gave %v", got, requests, err)
 	}
+}
+
+func TestASlowEndpointGetsItsBatchWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, w := newReceiver(t)
+		r.answer = func(http.ResponseWriter, string) { time.Sleep(5 * time.Minute) }
+		err, same := r.commit(w, 2, 500, 1000), w.(*writer)
+		if err == nil || !strings.Contains(err.Error(), `"key":"key0"`) || strings.Contains(err.Error(), "vvv") {
+			t.Errorf("the first try gave %v", err)
+		}
+		for try := 0; err != nil && try < 10; try++ {
+			_, _, err = same.Open(t.Context(), same.session)
+		}
+		if err != nil || len(r.taken) != 1 || strings.Count(r.taken[0], `"op":"put"`) != 500 {
+			t.Errorf("%d requests were taken, and the last gave %v", len(r.taken), err)
+		}
+	})
 }
