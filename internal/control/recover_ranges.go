@@ -71,7 +71,11 @@ func (rec *rangeRecovery) run(ctx context.Context, confirmed bool) (*adminapi.Ra
 	if err := rec.checkLost(ctx, confirmed); err != nil {
 		return nil, err
 	}
-	plan, err := rec.plan(ctx, rec.timeline())
+	plan, err := rec.draft(ctx, rec.timeline())
+	// A replica that is behind may be waiting for a lost store, and then catches up only once that is written off.
+	if !slices.ContainsFunc(rec.lost, func(id uint64) bool { return !roster.Find(rec.roster.Local(), id).GetLost() }) {
+		err = cmp.Or(err, obstacleOf(plan))
+	}
 	if err == nil && confirmed && len(plan.Gaps) > 0 {
 		plan, err = rec.carryOut(ctx)
 	}
@@ -128,23 +132,31 @@ func (rec *rangeRecovery) remaining() []placement.Store {
 	})
 }
 
-// plan returns the first plan that two surveys in a row have given.
-func (rec *rangeRecovery) plan(ctx context.Context, timeline uint64) (salvage.Plan, error) {
+// draft returns the first plan that two surveys in a row have given. It takes one with an obstacle only if that outlasts all the surveys.
+func (rec *rangeRecovery) draft(ctx context.Context, timeline uint64) (salvage.Plan, error) {
 	var last salvage.Plan
-	var unsettled error
-	for range maxSurveys {
-		replicas, err := rec.listReplicas(ctx, timeline)
-		if err != nil {
-			return salvage.Plan{}, err
+	for i := range maxSurveys {
+		plan, err := rec.surveyReplicas(ctx, timeline)
+		if err != nil || len(plan.Gaps) == 0 || plan.Equal(last) && (cmp.Or(plan.Obstacle, last.Obstacle) == nil || i == maxSurveys-1) {
+			return plan, err
 		}
-		plan, err := salvage.Find(replicas)
-		if err == nil && (len(plan.Gaps) == 0 || plan.Equal(last)) {
-			return plan, nil
-		}
-		last, unsettled = plan, err
+		last = plan
 		sleep.For(ctx, surveyGap)
 	}
-	return salvage.Plan{}, fmt.Errorf("%w: try again", cmp.Or(unsettled, errors.New("the ranges keep changing")))
+	return salvage.Plan{}, errors.New("the ranges keep changing: try again")
+}
+
+// plan returns a draft that can be carried out.
+func (rec *rangeRecovery) plan(ctx context.Context, timeline uint64) (salvage.Plan, error) {
+	plan, err := rec.draft(ctx, timeline)
+	return plan, cmp.Or(err, obstacleOf(plan))
+}
+
+func obstacleOf(plan salvage.Plan) error {
+	if plan.Obstacle == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: see in `rangefeed status` what it waits for, and try again", plan.Obstacle)
 }
 
 // carryOut returns the plan that it has followed.
@@ -234,15 +246,18 @@ func (s *server) giveOrders(ctx context.Context, stores []placement.Store, order
 	}
 }
 
-func (rec *rangeRecovery) listReplicas(ctx context.Context, timeline uint64) ([]*pb.HeldReplica, error) {
+func (rec *rangeRecovery) surveyReplicas(ctx context.Context, timeline uint64) (salvage.Plan, error) {
 	stores := rec.remaining()
-	lists := make([][]*pb.HeldReplica, len(stores))
+	ids, lists := make([]uint64, len(stores)), make([][]*pb.HeldReplica, len(stores))
 	err := rec.askStores(ctx, stores, timeline, func(ctx context.Context, i int, c pb.RangeRecoveryClient) error {
 		resp, err := c.ListReplicas(ctx, &pb.ListReplicasRequest{Store: stores[i].Id, Timeline: timeline})
-		lists[i] = resp.GetReplicas()
+		ids[i], lists[i] = stores[i].Id, resp.GetReplicas()
 		return err
 	})
-	return slices.Concat(lists...), err
+	if err != nil {
+		return salvage.Plan{}, err
+	}
+	return salvage.Find(ids, slices.Concat(lists...)), nil
 }
 
 // askStores makes a call to each of the stores at once, and repeats it while that store is unavailable and the timeline lasts.

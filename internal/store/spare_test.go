@@ -50,7 +50,7 @@ func TestOnlyDataThatHasOutlivedTheLastLossIsDeleted(t *testing.T) {
 	awaitSuccess(t, func() error {
 		done, err := admin.RecoverRanges(t.Context(), client.RecoverOptions{Lost: []uint64{2, 3}, Confirm: true})
 		if err == nil && len(done.Losses) == 0 {
-			return errors.New("the survivor has yet to miss its peers")
+			t.Fatal("the recovery has succeeded, and declared no loss")
 		}
 		return err
 	})

@@ -31,6 +31,8 @@ type Plan struct {
 	Outdated []*pb.HeldReplica
 	// Uncopied counts the ranges of earlier recoveries that take no writes yet.
 	Uncopied int
+	// Obstacle, if set, names a replica of a working range that still has keys of a gap. No orders may be given until it has caught up.
+	Obstacle error
 
 	version uint64 // The highest of any replica.
 }
@@ -42,13 +44,12 @@ func (p Plan) Equal(other Plan) bool {
 	})
 }
 
-// Find takes all the replicas of all the stores that are left. It returns an error while
-// a working range is in the middle of a change that bears on a gap. That passes by itself.
-func Find(replicas []*pb.HeldReplica) (Plan, error) {
+// Find takes the ids of the stores that are left, and all of their replicas.
+func Find(stores []uint64, replicas []*pb.HeldReplica) Plan {
 	withData := slices.DeleteFunc(slices.Clone(replicas), func(r *pb.HeldReplica) bool { return r.Range == nil })
 	slices.SortFunc(withData, earlier)
 	pieces := latestByKey(withData)
-	working := workingRanges(pieces, replicas)
+	working := workingRanges(pieces, stores, replicas)
 
 	var plan Plan
 	plan.Gaps = slices.DeleteFunc(pieces, func(p Gap) bool { return p.Source != nil && working[p.Source.RangeId] == p.Source })
@@ -70,12 +71,12 @@ func Find(replicas []*pb.HeldReplica) (Plan, error) {
 		switch {
 		case !plan.touches(r.Range.Span()):
 		case inUse(r) || absorbed[[2]uint64{r.RangeId, pb.StoreOf(r.Id)}]:
-			return Plan{}, fmt.Errorf("store %d has yet to catch up with a split or merge of range %d", pb.StoreOf(r.Id), r.RangeId)
+			plan.Obstacle = fmt.Errorf("store %d has yet to catch up with a split or merge of range %d", pb.StoreOf(r.Id), r.RangeId)
 		case !sources[r]:
 			plan.Outdated = append(plan.Outdated, r)
 		}
 	}
-	return plan, nil
+	return plan
 }
 
 // earlier orders replicas that share a key. Two of the same version are of the same range.
@@ -114,10 +115,12 @@ func latestByKey(replicas []*pb.HeldReplica) (pieces []Gap) {
 //
 // A voter counts only if its store has listed it. The range may have moved on from that store, and been lost elsewhere.
 // A move that may have been committed needs a quorum too, since a restarted replica waits for one. See package rejoin.
-func workingRanges(pieces []Gap, replicas []*pb.HeldReplica) map[uint64]*pb.HeldReplica {
+// A leader counts only if a quorum of its stores is left, since it may have yet to miss the others.
+func workingRanges(pieces []Gap, stores []uint64, replicas []*pb.HeldReplica) map[uint64]*pb.HeldReplica {
+	isLeft := func(voter uint64) bool { return slices.Contains(stores, pb.StoreOf(voter)) }
 	listed, led := map[[2]uint64]bool{}, map[uint64]bool{}
 	for _, r := range replicas {
-		listed[[2]uint64{r.RangeId, r.Id}], led[r.RangeId] = true, led[r.RangeId] || r.Leads
+		listed[[2]uint64{r.RangeId, r.Id}], led[r.RangeId] = true, led[r.RangeId] || r.Leads && r.Range.HasQuorum(isLeft)
 	}
 	hasQuorum := func(r *pb.Range) bool {
 		return r.HasQuorum(func(voter uint64) bool { return listed[[2]uint64{r.Id, voter}] })

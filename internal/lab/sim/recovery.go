@@ -65,15 +65,17 @@ func (w *world) directRecovery(a *actor) {
 // survey makes a plan, and says what keeps that from being carried out.
 func (a *actor) survey(last *salvage.Plan) string {
 	a.sleep(500 * ms)
+	var stores []uint64
 	var replicas []*pb.HeldReplica
 	for _, m := range a.machines {
+		stores = append(stores, m.id)
 		m.process.do(func() { replicas = append(replicas, m.process.host.ListReplicas()...) })
 	}
-	plan, err := salvage.Find(replicas)
-	settled := plan.Equal(*last)
-	if *last = plan; err != nil {
-		a.note("recovery: plans that had to wait", err)
-		return err.Error()
+	plan := salvage.Find(stores, replicas)
+	settled := plan.Equal(*last) && last.Obstacle == nil
+	if *last = plan; plan.Obstacle != nil {
+		a.note("recovery: plans that had to wait", plan.Obstacle)
+		return plan.Obstacle.Error()
 	}
 	return unless(settled, "the plan keeps changing")
 }
