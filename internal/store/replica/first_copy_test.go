@@ -124,3 +124,21 @@ func TestARangeThatHasComeToLifeSinceItWasListedIsNotReplaced(t *testing.T) {
 		t.Fatal("the range was replaced, though it has committed since the loss")
 	}
 }
+
+func TestASurvivorThatWasIdleWhenItLostPowerHasItsLastCommitForARecovery(t *testing.T) {
+	for survivor := 1; survivor <= 3; survivor++ {
+		c := newRig(t, 3)
+		c.put("a")
+		c.run(2 * saveInterval)
+		n := c.nodes[survivor]
+		applied := n.host.ListReplicas()[0].Applied
+		for _, n := range c.running() {
+			n.losePower(0)
+		}
+		n.start()
+		c.run(time.Second)
+		if now := n.host.ListReplicas()[0].Applied; now != applied || len(n.versions("a")) != 1 {
+			t.Errorf("store %d had applied entry %d, and is back at %d with the versions %v", survivor, applied, now, n.versions("a"))
+		}
+	}
+}

@@ -292,8 +292,10 @@ func (st *storage) noteTick(elapsed time.Duration) {
 	st.tickLateness = max(st.tickLateness-elapsed/latenessFade, min(elapsed, maxTick)-TickInterval, 0)
 }
 
+// saveIfDue also syncs, which an idle store would otherwise never do. A recovery of ranges keeps only what a replica knows that it has applied.
 func (st *storage) saveIfDue() {
 	if st.clock.Now >= st.saveAt && len(st.unsaved.members) > 0 {
 		st.saveAll()
+		st.requestSync()
 	}
 }

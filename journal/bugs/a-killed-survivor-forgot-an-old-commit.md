@@ -1,0 +1,11 @@
+# A killed survivor forgot an old commit
+
+**Found by** a tester of recoveries.
+
+**Symptom.** Idle stores were killed, and two disks were lost. The recovery dropped a commit that was 45 s old.
+
+**Cause.** A recovery keeps only what a replica knows that it has applied. The store saved that two seconds after the commit, but the write waited for the next sync, and an idle store has none.
+
+**Fix.** The periodic save asks for a sync. That costs at most one more sync in two seconds.
+
+**Test.** `TestASurvivorThatWasIdleWhenItLostPowerHasItsLastCommitForARecovery`.
