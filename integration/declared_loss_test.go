@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tikv/client-go/v2/txnkv/transaction"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
 // The ledger never saw the lost invoice, so its position is good and the restored stores' audit agrees with it.
@@ -68,7 +69,7 @@ func TestALedgerClosesNoPeriodAcrossARestoreUntilItAcceptsTheLoss(test *testing.
 	t.sync(0, "")
 }
 
-// The capture nodes' logs still have an invoice that the stores have lost, so the ledger gets more than any audit counts.
+// The ledger has applied an invoice that the stores lose before its period is closed, so it has more than any audit counts.
 func TestALedgerGoesOnClosingPeriodsAfterARecoveryOfRanges(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "salvaged")
@@ -77,19 +78,13 @@ func TestALedgerGoesOnClosingPeriodsAfterARecoveryOfRanges(test *testing.T) {
 		l.rangefeed(t, append(args, "--control", l.ControlAddrs()[0])...).expectExit(t, 0, "")
 	}
 	rangefeed("kv", "put", "salvaged/invoice/1", `{"carrier":"a","amount":1}`)
-	synced := l.now(t).Add(time.Second) // The first period is never closed.
-	t.start("--until", synced.String()).expectExit(t, 0, "")
-	rangefeed("kv", "put", "salvaged/invoice/2", `{"carrier":"a","amount":2}`)
-	written := l.now(t)
-	reader, err := l.feed.Read(t.Context(), client.Options{})
+	synced := t.sync(0, "")
+	t.endPeriod() // That of the load is never closed.
+	txn, err := l.db.Begin()
 	must(t, err)
-	for checkpoint, err := range reader.Checkpoints(t.Context()) {
-		position, malformed := timeline.Parse(checkpoint.History)
-		if must(t, err, malformed); position.Settled > written {
-			break
-		}
-	}
-	reader.Close()
+	must(t, txn.Set([]byte("salvaged/invoice/2"), []byte(`{"carrier":"a","amount":2}`)), txn.Commit(t.Context()))
+	written := client.Timestamp(transaction.TxnProbe{KVTxn: txn}.GetCommitTS())
+	t.start("--until", written.String()).expectExit(t, 0, "")
 	for _, n := range l.Stores {
 		n.Kill()
 		must(t, os.RemoveAll(n.Dir))
