@@ -202,3 +202,20 @@ func (l *Log) readFile(path string, b []byte, offset int64) error {
 	}
 	return nil
 }
+
+// Timelines returns those of the segments that Open would take up. It changes nothing.
+func Timelines(cfg Config) (ids []uint64, _ error) {
+	names, err := cfg.FS.List(cfg.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	l := &Log{cfg: cfg}
+	for _, name := range names {
+		if s, err := l.openSegment(cfg.FS.PathJoin(cfg.Dir, name)); err == nil {
+			ids = append(ids, s.timeline)
+		} else if !errors.Is(err, errForeign) {
+			return nil, err
+		}
+	}
+	return ids, nil
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
 // runSteps runs the commands under a heading of the runbook in a shell, and returns what they print.
@@ -59,6 +60,14 @@ func (s site) lose(how func(*cluster.Node), nodes ...*cluster.Node) string {
 	})
 	slices.Sort(ids)
 	return strings.Join(ids, ",")
+}
+
+func (s site) addStores(count int) {
+	for range count {
+		added := must(s.Add(cluster.Store))
+		s.must(added.Start())
+		s.must(added.WaitHealthy(s.context()))
+	}
 }
 
 // leaveOpen locks some keys, of which the first is the primary, and never commits them.
@@ -146,11 +155,7 @@ func TestAnInterruptedRecoveryIsRunAgainAndTheStoresThatItGaveUpDoNoHarm(t *test
 	s.eventually("the writers are at work", s.after(s.now(), time.Second))
 	lost := s.lose((*cluster.Node).Pause, sleepers...)
 	s.says("start stores with empty directories", "recover", "ranges", "--lost", lost, "--confirm")
-	for range sleepers {
-		added := must(s.Add(cluster.Store))
-		s.must(added.Start())
-		s.must(added.WaitHealthy(s.context()))
-	}
+	s.addStores(len(sleepers))
 
 	interrupted := s.command("recover", "ranges", "--lost", lost, "--confirm")
 	s.must(interrupted.Start())
@@ -171,4 +176,50 @@ func TestAnInterruptedRecoveryIsRunAgainAndTheStoresThatItGaveUpDoNoHarm(t *test
 	s.commit("b", "2")
 	s.keptAll(stop(), from)
 	s.holds("a", "1")
+}
+
+// The store's replica waits for a lost store, and so cannot learn that it no longer has the keys from m on.
+func TestAStoreThatMissedASplitDoesNotBlockARecovery(t *testing.T) {
+	s := startSite(t, cluster.Config{Stores: 4, Captures: 1})
+	n := s.Stores
+	s.putOn("a", n[1], n[2], n[0])
+	s.commit("a", "1", "z", "1")
+	s.settles()
+	missed := s.lose((*cluster.Node).Kill, n[0])
+	s.call(s.control, `POST /v1/ranges/split {"keys":["m"]}`).is(200)
+	s.place(`move {"key":"z","from":%s,"to":%d}`, missed, s.storeID(n[3]))
+	lost := s.lose((*cluster.Node).Kill, n[1], n[3])
+	s.must(n[0].Start())
+	s.addStores(1)
+	s.says("Every range serves", "recover", "ranges", "--lost", lost, "--confirm")
+	s.holds("z", "1")
+}
+
+// The capture node has passed on a commit that the survivor lacks.
+func TestAfterARecoveryFeedsAndPositionsHaveOnlyWhatTheStoresHave(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	survivor, doomed := s.Stores[0], slices.Clone(s.Stores[1:])
+	kept := s.commit("load/1", "booked")
+	s.settles()
+	survivor.Stop()
+	gone := s.commit("load/1", "cancelled")
+	s.eventually("the commit is settled", func() bool { return s.memoryOf(doomed[0]).Settled > uint64(gone[0].TS.later(time.Second)) })
+	saved := s.feed("").position(s.commit("load/2", "booked"))
+	lost := s.lose((*cluster.Node).Kill, doomed...)
+	s.must(survivor.Start())
+	s.addStores(2)
+	s.says("Every range serves", "recover", "ranges", "--lost", lost, "--confirm")
+
+	later := s.commit("load/3", "booked")
+	s.same(s.feed("from=0&%s", s.acceptingLosses()).past(later[0].TS), kept, later)
+	if logs := must(filepath.Glob(filepath.Join(s.Captures[0].Dir, "retired", "*", "feed", "log"))); len(logs) != 1 {
+		t.Errorf("the capture node has set aside %q", logs)
+	}
+	// Any new timeline may have the stores count a position's evidence again.
+	next := s.feed("from=%d&history=%s&until=%d&%s", saved.TS, saved.History, saved.TS+1, s.acceptingLosses()).await("checkpoint")
+	evidence := must(timeline.Parse(next.History)).Older
+	audit := decode[struct{ Count uint64 }](s.call(s.capture, "GET /v1/audit?from=%d&until=%d&%s", evidence.From, next.TS, s.acceptingLosses()).is(200))
+	if evidence.Sum.Count != audit.Count {
+		t.Errorf("a position vouches for %d changes, and the stores have %d", evidence.Sum.Count, audit.Count)
+	}
 }
