@@ -16,7 +16,7 @@ func (a *Admin) RestoreCopied(ctx context.Context) (Restore, error) {
 	return a.decideOnCopies(ctx, "/v1/restore/copied", map[string]any{"confirm": true})
 }
 
-// RestoreMoved has such a control serve as the same cluster. The caller vouches that the directories are the latest.
+// RestoreMoved has such a control serve as the same cluster. It declares a loss if two or more stores then join from copies too.
 func (a *Admin) RestoreMoved(ctx context.Context) (Restore, error) {
 	return a.decideOnCopies(ctx, "/v1/restore/moved", map[string]any{"confirm": true})
 }

@@ -90,7 +90,7 @@ func TestABackupThatIsTakenAsThePageSaysCanBeRestoredAndTheRestoreUndone(t *test
 	for _, want := range []string{restored, latest} {
 		c.Stop()
 		on(c.Nodes(), `aside=("$DATA".before-restore*); rm -r "$DATA"; mv "${aside[-1]}" "$DATA"`)
-		start()
+		start(confirm + "rangefeed tail --from 0 2>&1 | grep -e --accept-loss")
 		if got := run(state); got != want {
 			t.Fatalf("before the restore the cluster had:\n%s\nWith that undone it has:\n%s", want, got)
 		}

@@ -1,8 +1,11 @@
 # Two restores that could be noticed, and are not
 
 [The review of the fault model](review-of-the-fault-model.md) found two restores of which some running program still holds a trace.
-We looked for a small rule that notices each of them, with no false alarm in an ordinary fault, and found none. The options below were judged from the code, and none was built.
-Both cases stay [known issues](../README.md#known-issues), each with a marked test.
+We looked for a small rule that notices each of them, with no false alarm in an ordinary fault, and found none. The options below were judged from the code.
+Two were built later, since a part is better than nothing: a capture node that has seen control's timelines part refuses unknown names for good, and control records the stores' tags.
+The first needed a read of the timelines after each unknown name, or the answer could come before the notice. Their tests are
+`TestACaptureNodeThatOutlivesARestoreOfSnapshotsLosesNoConsumerInSilence` and `TestAStoreThatIsSetBackWhileControlRestartsGivesUpItsDisk`.
+The rest of both cases stay [known issues](../README.md#known-issues), each with a marked test.
 
 ## Disk snapshots, while a capture node or a writer stays up
 
@@ -12,7 +15,7 @@ Such a program has heard of a mark or a timestamp that the restored control lack
 |---|---|
 | Control stops on a capture node's word, as it does on a store's | A store's word [already stops a sound control](../docs/backup.md#any-other-mixture) when it comes from a history that was given up. Capture nodes are caches, and follow a restore and its undoing with no restart, so they would often bring such a word |
 | Control stops on a writer's word | Any client could then stop the cluster, which promise 12 forbids |
-| The capture node refuses unknown consumers from then on | This takes a few lines, and should pass the marked test. But the evidence is in one process. After its restart, or on a node that was restored too, the same consumer would start at the present. No loss would be declared, and writers would go on |
+| The capture node refuses unknown consumers from then on | This takes a few lines, and should pass the marked test. But the evidence is in one node. On one that was down or was restored too, the same consumer would start at the present. No loss would be declared, and writers would go on |
 | Each writer stops itself | The restored oracle's timestamps follow the clock, so they do not fall. A writer would have to fetch and compare timelines, which TiKV's clients never will |
 
 A whole fix needs evidence that control can verify, such as a signed mark, and a way for control to declare a loss on it while it serves. That is a new protocol.

@@ -30,7 +30,8 @@ it for the original, and declares a loss of whatever the original has committed
 since. Each consumer and sink must accept that loss once.
 
 With --moved they are the latest directories, and have only changed disks. The
-cluster keeps its id. Nothing checks that, so never say it of a backup.`,
+cluster keeps its id. Only stores on their original disks can bear that out, so it
+declares a loss if two or more stores then join from copies too.`,
 		Example: `  rangefeed restore --from /mnt/backups
   rangefeed restore --from s3://vault/rangefeed --at 2027-01-01T09:00:00Z
   rangefeed restore --copied`,

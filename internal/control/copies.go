@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
@@ -44,21 +45,64 @@ func (s *server) postRestore(decide func(context.Context) error) func(http.Respo
 		defer cancel()
 		err := s.servingButForOperator()
 		if err == nil {
+			err = s.noteCopiedStart(ctx)
+		}
+		if err == nil {
 			err = decide(ctx)
 		}
 		return answer(w, s.describeRestore(), err)
 	}
 }
 
-// restoreCopied makes the copies a cluster of their own, whose parent is the one that they were copied from.
-func (s *server) restoreCopied(ctx context.Context) error {
-	// The loss must reach up to the present, so there must be an oracle that believes the clocks.
+// noteCopiedStart records that control may have old disks, so that its counts of the stores' writes vouch for nothing.
+func (s *server) noteCopiedStart(ctx context.Context) error {
+	// A loss must reach up to the present, so there must be an oracle that believes the clocks.
 	if err := s.oracle.Doubt(); err != nil {
 		return httpapi.Conflict("%v. Then run this again", err)
 	}
-	if _, err := s.oracle.NextForNode(ctx, 1); err != nil {
+	now, err := s.oracle.NextForNode(ctx, 1)
+	if err != nil || s.quorum.CheckCopies() == nil {
 		return err
 	}
+	return s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+		r.CopiedStart = &pb.CopiedStart{Ts: uint64(now)}
+		return nil
+	})
+}
+
+// declareLossOfCopies runs before a store with a copied directory is admitted. A store's original disk would show that
+// control's copies are old. But copies that can form a quorum may all be one backup, whatever the operator has called them.
+func (s *server) declareLossOfCopies(ctx context.Context, store uint64) error {
+	if err := s.quorum.Sync(ctx); err != nil {
+		return err
+	}
+	timelines, known := s.oracle.Timelines()
+	since := timestamp.TS(s.roster.Local().CopiedStart.GetTs())
+	if !known {
+		return errNoTimelines
+	} else if timelines.Settled() >= since || len(s.oracle.Lineage().Unaccepted(since-1, since, nil)) > 0 {
+		return nil
+	}
+	var copies int
+	err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+		if !slices.Contains(r.CopiedStart.Stores, store) {
+			r.CopiedStart.Stores = append(r.CopiedStart.Stores, store)
+		}
+		copies = len(r.CopiedStart.Stores)
+		return nil
+	})
+	if err != nil || 2*copies <= directory.Replicas {
+		return err
+	}
+	s.node.Log.Warn("declaring a loss, since the stores' directories are copies as well as control's; `rangefeed status` has its id")
+	return s.oracle.Declare(ctx, oracle.Break{
+		Timeline: timelines.Current(), LostFrom: timelines.Settled(),
+		Cause: "control and stores were moved together, and cannot tell whether their directories were the latest",
+	})
+}
+
+// restoreCopied makes the copies a cluster of their own, whose parent is the one that they were copied from.
+func (s *server) restoreCopied(ctx context.Context) error {
 	waiting := s.quorum.CheckCopies() != nil
 	if err := s.quorum.Sync(ctx); err != nil {
 		return err

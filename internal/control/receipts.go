@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+	"maps"
 	"sync"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -14,26 +16,40 @@ type storeReceipts struct {
 	latest map[uint64]startReceipt // By store.
 }
 
-type startReceipt struct {
-	incarnation uint64
-	receipt     *pb.SyncReceipt
+type startReceipt = *pb.RecordedReceipt
+
+// laterReceipt takes nil for none.
+func laterReceipt(a, b startReceipt) startReceipt {
+	if cmp.Or(cmp.Compare(b.GetIncarnation(), a.GetIncarnation()), cmp.Compare(b.GetCount(), a.GetCount())) > 0 {
+		return b
+	}
+	return a
 }
 
 func (r *storeReceipts) hear(from *pb.Greeting, receipt *pb.SyncReceipt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	known := r.latest[from.StoreId]
-	if from.Incarnation > known.incarnation || from.Incarnation == known.incarnation && receipt.Count > known.receipt.GetCount() {
-		r.latest[from.StoreId] = startReceipt{from.Incarnation, receipt}
-	}
+	r.latest[from.StoreId] = laterReceipt(r.latest[from.StoreId], &pb.RecordedReceipt{Incarnation: from.Incarnation, Count: receipt.Count, Tag: receipt.Tag})
 }
 
-// of returns nil if that start has sent no receipt.
-func (r *storeReceipts) of(from *pb.Greeting) *pb.SyncReceipt {
+// addTo puts the receipts beside their stores' counts, so that they outlive this node and reach the others.
+func (r *storeReceipts) addTo(record *pb.CountersRecord) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if known := r.latest[from.StoreId]; known.incarnation == from.Incarnation {
-		return known.receipt
+	receipts := map[uint64]startReceipt{}
+	for store := range record.Counters {
+		receipts[store] = laterReceipt(record.Receipts[store], r.latest[store])
+	}
+	maps.DeleteFunc(receipts, func(_ uint64, receipt startReceipt) bool { return receipt == nil })
+	record.Receipts = receipts
+}
+
+// of returns nil if no receipt of that start has been heard or recorded.
+func (r *storeReceipts) of(from *pb.Greeting, record *pb.CountersRecord) *pb.SyncReceipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if known := laterReceipt(record.GetReceipts()[from.StoreId], r.latest[from.StoreId]); known != nil && known.Incarnation == from.Incarnation {
+		return &pb.SyncReceipt{Count: known.Count, Tag: known.Tag}
 	}
 	return nil
 }

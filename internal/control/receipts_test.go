@@ -88,19 +88,37 @@ func TestAStoreThatIsSetBackAndMakesUpItsCountGivesUpItsDisk(t *testing.T) {
 	}
 }
 
+// returnsToRestartedControl requires that the store gives up its disk, although it has made up its count and control has restarted.
+func (s *countingStore) returnsToRestartedControl(limit time.Duration) {
+	s.control.Start()
+	s.control.Status()
+	s.link.Reporter().SetStats(&pb.StoreStats{Counter: 30})
+	s.away.Store(false)
+	if !s.givesUpItsDiskWithin(limit) {
+		s.t.Error("the store goes on without its lost writes")
+	}
+}
+
 func TestAStoreThatIsSetBackWhileControlRestartsGivesUpItsDisk(t *testing.T) {
+	t.Parallel()
+	s := startCountingStore(t)
+	s.loseWritesUpTo(20)
+	s.control.AwaitRecordOfLostFuture()
+	check(t, s.control.Stop())
+	s.returnsToRestartedControl(time.Minute)
+}
+
+// To put control's directory back stands for a power cut before it has recorded the store's last report.
+func TestAStoreThatIsSetBackByControlsLastSecondGivesUpItsDisk(t *testing.T) {
 	t.Parallel()
 	if knownbug.Expected(t, "A store that is restored with its memory can go unnoticed although another node had heard of its lost writes", "goes on without its lost writes") {
 		return
 	}
 	s := startCountingStore(t)
-	s.loseWritesUpTo(20)
-	check(t, s.control.Stop())
+	restore := stopAndBackUp(t, s.control)
 	s.control.Start()
-	s.control.Status()
-	s.link.Reporter().SetStats(&pb.StoreStats{Counter: 30})
-	s.away.Store(false)
-	if !s.givesUpItsDiskWithin(5 * time.Second) {
-		t.Error("the store goes on without its lost writes")
-	}
+	s.report(11)
+	s.loseWritesUpTo(20)
+	restore()
+	s.returnsToRestartedControl(5 * time.Second)
 }

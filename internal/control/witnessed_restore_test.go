@@ -21,22 +21,38 @@ func runLink(t *testing.T, c *controltest.Cluster, cfg uplink.Config) *uplink.Li
 	return link
 }
 
-// The capture node has had an acknowledgement from control that no power cut could have taken back.
-func TestACaptureNodeThatOutlivesARestoreOfSnapshotsLosesNoConsumerInSilence(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A restore from disk snapshots goes unnoticed although a capture node or a writer that stayed up could tell", "takes the lost consumer for a new one") {
-		return
-	}
+// outliveRestore returns a capture node that has had an acknowledgement from control which no power cut could have taken back.
+func outliveRestore(t *testing.T) (*controltest.Cluster, *uplink.Link) {
 	c, ctx := controltest.Start(t, controltest.Options{}), bounded(t)
 	n := c.Nodes[0]
 	now := n.Status().Now
 	restore := stopAndBackUp(t, n)
 	n.Start()
-	capture := runLink(t, c, uplink.Config{Dial: controltest.Dial, Cache: true})
-	must(capture.Ack(ctx, "billing", now, nil))(t)
+	witness := runLink(t, c, uplink.Config{Dial: controltest.Dial, Cache: true})
+	must(witness.Ack(ctx, "billing", now, nil))(t)
+	must(witness.Horizon(ctx))(t)
 	restore()
 	n.Start()
-	if _, err := capture.Consumer(ctx, "billing"); errors.Is(err, uplink.ErrNoConsumer) && !errors.Is(err, uplink.ErrConsumerMayBeLost) {
-		t.Error("the capture node takes the lost consumer for a new one")
+	return c, witness
+}
+
+func TestACaptureNodeThatOutlivesARestoreOfSnapshotsLosesNoConsumerInSilence(t *testing.T) {
+	t.Parallel()
+	_, witness := outliveRestore(t)
+	if _, err := witness.Consumer(bounded(t), "billing"); !errors.Is(err, uplink.ErrConsumerMayBeLost) {
+		t.Errorf("the capture node says of the lost consumer: %v", err)
+	}
+}
+
+func TestOtherNodesLearnOfARestoreFromACaptureNodeThatOutlivedIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A restore from disk snapshots declares no loss although a capture node or a writer that stayed up could tell", "takes the lost consumer for a new one") {
+		return
+	}
+	c, witness := outliveRestore(t)
+	must(witness.Horizon(bounded(t)))(t)
+	other := runLink(t, c, uplink.Config{Dial: controltest.Dial, Cache: true})
+	if _, err := other.Consumer(bounded(t), "billing"); errors.Is(err, uplink.ErrNoConsumer) && !errors.Is(err, uplink.ErrConsumerMayBeLost) {
+		t.Error("another capture node takes the lost consumer for a new one")
 	}
 }

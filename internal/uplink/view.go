@@ -92,8 +92,13 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 	if l.cache && timelines.Current() != old.Timelines.Current() {
 		// If the cluster was restored, then its roster, its horizon and its
 		// timestamps have gone back, and what is remembered would mask them.
+		setBack := old.ClusterID == n.ClusterId && timelines.PartedFrom(old.Timelines)
+		if setBack {
+			l.log.Error("control has lost a history that this node has heard, so it was restored from snapshots, and has declared no loss: " +
+				"stop every node, create the file rangefeed.copied in each directory, start them, and run `rangefeed restore --copied`")
+		}
 		old = &View{}
-		l.memory.forget()
+		l.memory.forget(setBack)
 	}
 	next := *old
 	next.ClusterID, next.Timelines = n.ClusterId, timelines

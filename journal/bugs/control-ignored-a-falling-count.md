@@ -11,6 +11,6 @@ A store also reports from two goroutines as it becomes ready and as it stops, so
 **Fix.** The store judges. It sends a random tag with each count, and remembers the last 16,384. Each notice shows it the highest pair that this control node has heard, and a store that never made that pair gives up its disk.
 No order of messages can accuse a sound store, and to make up the count does not make up the tag. Under the same pauses, no store gave up its disk.
 
-**Left.** Control keeps the tags only in memory, peers still compare only counts, and the store takes part in its ranges before its first notice. The README lists that as a known issue.
+**Left.** Control [records the tags](../unnoticed-restores.md) only once a second, peers still compare only counts, and the store takes part in its ranges before its first notice. The README lists that as a known issue.
 
 **Tests.** `TestAStoreThatIsSetBackWithItsMemoryGivesUpItsDisk` and `internal/control/receipts_test.go`.

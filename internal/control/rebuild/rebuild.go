@@ -107,6 +107,8 @@ func (p *Plan) checkOrigin(o, latest, twin *pb.StoreOffer) error {
 		return fmt.Errorf("%s and %s are of different clusters or histories: stop whichever is wrong", describe(o), describe(latest))
 	case foreign(o.Join.Memory.GetClusterId()) || parted(o.Join.Memory):
 		return fmt.Errorf("%s has a file named cluster that is not of its data's history: stop it, delete that file, and start it", describe(o))
+	case cmp.Or(cmp.Compare(o.Join.Memory.GetStoreId(), o.Join.StoreId), cmp.Compare(o.Join.Memory.GetSynced(), o.Join.Counter)) > 0:
+		return fmt.Errorf("%s has a file named cluster that is later than its data: stop it, give it its latest data or else delete that file, and start it", describe(o))
 	case twin != nil:
 		return fmt.Errorf("%s and %s are copies of one store: stop one of them", describe(o), describe(twin))
 	case p.Lineage.WroteOff(o.Join.StoreId):

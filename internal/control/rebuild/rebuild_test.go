@@ -18,7 +18,7 @@ func offers() (list []*pb.StoreOffer) {
 			Join: &pb.JoinRequest{
 				StoreId: id, ClusterId: 7, Address: fmt.Sprint("store:", id), Counter: 10, LastIncarnation: 1,
 				DiskMemory: &pb.Memory{ClusterId: 7, Timeline: 2, Mark: 200 + id, Settled: 150 + id},
-				Memory:     &pb.Memory{ClusterId: 7, Timeline: 2, Mark: 300 + id, Settled: 250 + id, Revision: 90 + id, Horizon: 40},
+				Memory:     &pb.Memory{ClusterId: 7, Timeline: 2, Mark: 300 + id, Settled: 250 + id, Revision: 90 + id, Horizon: 40, StoreId: id, Synced: 9},
 			},
 			Notes: &pb.ClusterNotes{
 				Timelines: timeline.Chain{}.Begin(1, 10).Raise(50, 100).Begin(2, 100), Lineage: &pb.Lineage{Losses: []*pb.Loss{{Id: "earlier"}}},
@@ -56,6 +56,8 @@ func TestDirectoriesThatDoNotBelongTogetherAreRefused(t *testing.T) {
 		"different clusters":  func(j *pb.JoinRequest) { j.ClusterId = 8 },
 		"or histories":        func(j *pb.JoinRequest) { j.DiskMemory.Timeline = 1 },
 		"delete that file":    func(j *pb.JoinRequest) { j.Memory.ClusterId = 8 },
+		"later than its data": func(j *pb.JoinRequest) { j.Memory.StoreId, j.Memory.Synced = 1, 11 },
+		"its latest data":     func(j *pb.JoinRequest) { j.Memory.StoreId, j.Memory.Synced = 5, 1 },
 		"copies of one store": func(j *pb.JoinRequest) { j.StoreId = 2 },
 		"from a later moment": func(j *pb.JoinRequest) { j.Counter = 9 },
 	} {

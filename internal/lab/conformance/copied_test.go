@@ -223,10 +223,30 @@ func TestDirectoriesMoveToOtherDisksUnderTheSameID(t *testing.T) {
 		})
 	}
 	s.Stop()
-	s.startCopies(s.copyFiles(s.Nodes()...), s.Nodes())
-	if moved := s.decide("restore", "--moved"); moved.ClusterID != id || len(moved.Losses) > 0 {
+	together := slices.Concat(s.Controls, s.Captures, s.Stores[:1])
+	s.startCopies(s.copyFiles(together...), together)
+	if moved := s.decide("restore", "--moved"); moved.ClusterID != id || len(s.fullStatus().Losses) > 0 {
 		t.Fatalf("cluster %d has become %+v", id, moved)
 	}
 	second := s.commit("invoice/2", "b")
 	s.same(s.feed("from=0").past(second[0].TS), first, second)
+}
+
+func TestABackupThatIsCalledMovedHidesNoGap(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	id, kept := s.fullStatus().ClusterID, s.feed("").position(s.commit("invoice/1", "a"))
+	s.Stop()
+	putBack := s.copyFiles(s.Nodes()...)
+	s.restart(nil, intact)
+	lost := s.feed("").position(s.commit("invoice/2", "b"))
+	s.startCopies(putBack, s.Nodes())
+	s.decide("restore", "--moved")
+	status := s.fullStatus()
+	if status.ClusterID != id || len(status.Losses) != 1 {
+		t.Fatalf("cluster %d has become %d, with the losses %v", id, status.ClusterID, status.Losses)
+	}
+	s.call(s.capture, "GET /v1/feed?from=%d&history=%s&until=%d", kept.TS, kept.History, lost.TS).names(409, status.Losses[0].ID)
+	s.refuses(lost, s.acceptingLosses())
+	third := s.commit("invoice/3", "c")
+	s.same(s.feed("from=%d&history=%s&%s", kept.TS, kept.History, s.acceptingLosses()).past(third[0].TS), third)
 }

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/uplink"
 )
 
 // emptyControl kills every node, and starts them again with a control that waits to be rebuilt.
@@ -158,4 +160,27 @@ func TestAControlNodeIsReplacedAtANewAddress(t *testing.T) {
 	if retired := must(os.ReadDir(added.Dir)); slices.ContainsFunc(retired, func(e os.DirEntry) bool { return e.Name() == "retired" }) {
 		t.Error("the new node did not recognize its own data")
 	}
+}
+
+func TestARebuildRefusesAFileThatIsLaterThanItsStoresData(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("load/1", "booked")
+	old := s.backUpFrozen()
+	lost := s.feed("").position(s.commit("load/1", "cancelled"))
+	s.settles()
+	each(s.Nodes(), (*cluster.Node).Kill)
+	file := filepath.Join(s.Stores[0].Dir, uplink.MemoryFile)
+	latest := must(os.ReadFile(file))
+	for _, n := range s.Stores {
+		s.must(n.Restore(old))
+	}
+	s.must(os.WriteFile(file, latest, 0o600))
+	s.emptyControl()
+	s.says("later than its data", "recover", "control")
+
+	s.Stores[0].Kill()
+	s.must(errors.Join(os.Remove(file), s.Stores[0].Start()))
+	s.awaitOffers(len(s.Stores))
+	s.decide("recover", "control", "--confirm")
+	s.refuses(lost, s.acceptingLosses())
 }
