@@ -161,7 +161,7 @@ var errTimelineEnded = errors.New("the timeline has ended")
 func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err error) {
 	p := &pipeline{timeline: timelines.Current()}
 	fs := disk.Watch(vfs.Default, disk.Hooks{Begin: c.node.WatchDisk})
-	p.shard, err = shard.Open(c.cfg.shard(fs, filepath.Join(c.node.Dir, "feed"), timelines, c.node.Log))
+	p.shard, err = c.openShard(c.cfg.shard(fs, filepath.Join(c.node.Dir, "feed"), timelines, c.node.Log))
 	if err != nil {
 		return err
 	}

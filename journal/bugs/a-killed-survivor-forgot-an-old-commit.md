@@ -6,6 +6,6 @@
 
 **Cause.** A recovery keeps only what a replica knows that it has applied. The store saved that two seconds after the commit, but the write waited for the next sync, and an idle store has none.
 
-**Fix.** The periodic save asks for a sync. That costs at most one more sync in two seconds.
+**Fix.** A save that nothing has synced within two seconds gets a sync of its own. Our first fix synced every save, which a busy store does not need. With it, one simulated checkpoint was a millisecond too old.
 
 **Test.** `TestASurvivorThatWasIdleWhenItLostPowerHasItsLastCommitForARecovery`.

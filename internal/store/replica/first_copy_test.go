@@ -129,7 +129,7 @@ func TestASurvivorThatWasIdleWhenItLostPowerHasItsLastCommitForARecovery(t *test
 	for survivor := 1; survivor <= 3; survivor++ {
 		c := newRig(t, 3)
 		c.put("a")
-		c.run(2 * saveInterval)
+		c.run(3 * saveInterval)
 		n := c.nodes[survivor]
 		applied := n.host.ListReplicas()[0].Applied
 		for _, n := range c.running() {

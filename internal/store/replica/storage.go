@@ -44,6 +44,7 @@ type storage struct {
 	unsaved      set // Needs something that is only in the journal.
 	unsavedLocks int // Of all tables. Each upkeep corrects it for the replicas that have gone.
 	saveAt       time.Duration
+	savedIn      uint64 // The record of the journal that the last save of all replicas wrote.
 
 	// held waits for the next sync, and heldInSync for the one that is under way.
 	held, heldInSync           []heldMessage
@@ -214,7 +215,7 @@ func (st *storage) saveAll() {
 		})
 		st.write(st.storeRecord())
 	})
-	st.unsavedLocks, st.saveAt = 0, st.clock.Now+saveInterval
+	st.unsavedLocks, st.saveAt, st.savedIn = 0, st.clock.Now+saveInterval, st.disk.Last
 }
 
 // A late tick is forgotten latenessFade times as slowly as time passes. For waitsInSync, see [storage.syncTime].
@@ -292,10 +293,15 @@ func (st *storage) noteTick(elapsed time.Duration) {
 	st.tickLateness = max(st.tickLateness-elapsed/latenessFade, min(elapsed, maxTick)-TickInterval, 0)
 }
 
-// saveIfDue also syncs, which an idle store would otherwise never do. A recovery of ranges keeps only what a replica knows that it has applied.
+// saveIfDue also syncs the save before, if nothing else has. A recovery of ranges keeps only what a replica knows that it has applied.
 func (st *storage) saveIfDue() {
-	if st.clock.Now >= st.saveAt && len(st.unsaved.members) > 0 {
-		st.saveAll()
+	if st.clock.Now < st.saveAt {
+		return
+	}
+	if st.savedIn > st.syncingTo {
 		st.requestSync()
+	}
+	if len(st.unsaved.members) > 0 {
+		st.saveAll()
 	}
 }
