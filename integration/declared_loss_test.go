@@ -85,6 +85,7 @@ func TestALedgerGoesOnClosingPeriodsAfterARecoveryOfRanges(test *testing.T) {
 	must(t, txn.Set([]byte("salvaged/invoice/2"), []byte(`{"carrier":"a","amount":2}`)), txn.Commit(t.Context()))
 	written := client.Timestamp(transaction.TxnProbe{KVTxn: txn}.GetCommitTS())
 	t.start("--until", written.String()).expectExit(t, 0, "")
+	t.exec(t, "DELETE FROM salvaged_state_sums WHERE ts = "+written.String()) // A sink that was killed would not have audited this part of the period.
 	for _, n := range l.Stores {
 		n.Kill()
 		must(t, os.RemoveAll(n.Dir))
