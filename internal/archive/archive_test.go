@@ -40,6 +40,7 @@ type rig struct {
 	*Archive
 	dir               string
 	cluster, timeline uint64
+	starts            []*pb.TimelineStart
 }
 
 func newRig(t *testing.T, cluster uint64) *rig {
@@ -88,7 +89,7 @@ func (r *rig) log(name string, partition, of uint32, cuts ...timestamp.TS) {
 		file, err := r.WriteChanges(r.Context(), slot, number, &b)
 		must(r, err, r.WriteSegment(r.Context(), slot, number, &pb.ArchiveSegment{
 			Cluster: r.cluster, Partition: partition, Partitions: of, From: uint64(cuts[i]), Until: uint64(until), Changes: []*pb.ArchiveChanges{file},
-			History: timeline.Position{Cluster: r.cluster, Timeline: r.timeline, TS: until}.String(),
+			History: timeline.Position{Cluster: r.cluster, Timeline: r.timeline, TS: until}.String(), Timelines: r.starts,
 		}))
 	}
 }
@@ -326,6 +327,29 @@ func TestARestoredClusterAcceptsOnlyThePositionsThatItHolds(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%+v is %s", c, got)
+		}
+	}
+}
+
+// The log was down from 20 on, and the cluster restarted at 50 and at 70.
+func TestARestoredClusterAcceptsThePositionsOfRunsThatItsLogSleptThrough(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 7)
+	r.backUp(10)
+	r.log("log", 0, 1, 10, 20)
+	r.timeline, r.starts = 3, timeline.Chain{}.Begin(1, 0).Raise(45, 50).Begin(2, 50).Raise(65, 70).Begin(3, 70).Starts()
+	r.log("log", 0, 1, 20, 80, 90)
+	p, _, _, err := r.restore(85)
+	must(t, err)
+	cluster := timeline.Cluster{ID: 7, Timelines: timeline.Chain{{Id: 90, Mark: 100}}.Inherit(p.Parent.Timelines, 85, 91).Begin(92, 100), Horizon: 10, Now: 110}
+	for _, c := range []struct {
+		timeline uint64
+		ts       timestamp.TS
+		held     bool
+	}{{1, 44, true}, {2, 64, true}, {3, 84, true}, {1, 60, false}, {2, 80, false}, {3, 89, false}} {
+		window, err := cluster.Judge(timeline.Position{Cluster: 7, Timeline: c.timeline, TS: c.ts, Settled: c.ts - 2, Mark: c.ts, Keys: "k"})
+		if window != nil || (err == nil) != c.held {
+			t.Errorf("%+v got %v, %v", c, window, err)
 		}
 	}
 }

@@ -70,7 +70,10 @@ func (c Contents) timelines() (entered []*pb.LogTimeline) {
 	for _, l := range c.Logs {
 		for _, segments := range l.segments {
 			for _, s := range segments {
-				if p, err := timeline.Parse(s.History); err == nil {
+				for _, t := range s.Timelines {
+					entered = append(entered, &pb.LogTimeline{Id: t.Id, From: max(t.Settled, s.From), Until: max(t.Began, s.From)})
+				}
+				if p, err := timeline.Parse(s.History); err == nil && len(s.Timelines) == 0 {
 					entered = append(entered, &pb.LogTimeline{Id: p.Timeline, From: s.From, Until: s.Until})
 				}
 			}
@@ -91,7 +94,7 @@ func MergeTimelines(lists ...[]*pb.LogTimeline) []*pb.LogTimeline {
 
 // TimelinesUpTo returns the chain against which a restored cluster judges its parent's positions: the
 // backup's, and then the timelines that the log has passed through. A timeline counts as settled only as far as
-// every partition of the log has followed it. A position beyond that must prove itself by its evidence.
+// every partition of the log has followed it, or has recorded that control had settled it. A position beyond that must prove itself by its evidence.
 func TimelinesUpTo(origin *pb.ArchiveOrigin, entered []*pb.LogTimeline, at timestamp.TS) timeline.Chain {
 	var chain timeline.Chain
 	for _, t := range origin.Timelines {

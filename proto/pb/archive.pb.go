@@ -724,7 +724,9 @@ type ArchiveSegment struct {
 	Progress []byte `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Partition 0 has those of all keys, from cluster version 3 on. They go on from the last
 	// segment's, and end at until, unless the stores could not be asked: then they cover no time.
-	Ids           *ArchiveIDs `protobuf:"bytes,20,opt,name=ids,proto3" json:"ids,omitempty"`
+	Ids *ArchiveIDs `protobuf:"bytes,20,opt,name=ids,proto3" json:"ids,omitempty"`
+	// The cluster's timelines up to that of the history. Only a process's first segment in a timeline has them.
+	Timelines     []*TimelineStart `protobuf:"bytes,30,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +824,13 @@ func (x *ArchiveSegment) GetIds() *ArchiveIDs {
 	return nil
 }
 
+func (x *ArchiveSegment) GetTimelines() []*TimelineStart {
+	if x != nil {
+		return x.Timelines
+	}
+	return nil
+}
+
 // ArchiveChanges is a run of a segment's changes. It may begin and end inside a transaction.
 type ArchiveChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -896,7 +905,8 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\rlineage.proto\x1a\fquorum.proto\"(\n" +
+	"\rarchive.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\n" +
+	"feed.proto\x1a\rlineage.proto\x1a\fquorum.proto\"(\n" +
 	"\fArchiveOwner\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\"%\n" +
 	"\vArchiveData\x12\x16\n" +
@@ -943,7 +953,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x03sum\x18\x03 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12*\n" +
-	"\x03ids\x18\x06 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\xac\x02\n" +
+	"\x03ids\x18\x06 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\xe7\x02\n" +
 	"\x0eArchiveSegment\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +
@@ -955,7 +965,8 @@ const file_archive_proto_rawDesc = "" +
 	"\ahistory\x18\x06 \x01(\tR\ahistory\x126\n" +
 	"\achanges\x18\a \x03(\v2\x1c.rangefeed.v1.ArchiveChangesR\achanges\x12\x1a\n" +
 	"\bprogress\x18\b \x01(\fR\bprogress\x12*\n" +
-	"\x03ids\x18\x14 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\x94\x01\n" +
+	"\x03ids\x18\x14 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x129\n" +
+	"\ttimelines\x18\x1e \x03(\v2\x1b.rangefeed.v1.TimelineStartR\ttimelines\"\x94\x01\n" +
 	"\x0eArchiveChanges\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
 	"\x03sum\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x12\x14\n" +
@@ -993,6 +1004,7 @@ var file_archive_proto_goTypes = []any{
 	(*Hold)(nil),            // 14: rangefeed.v1.Hold
 	(*Lineage)(nil),         // 15: rangefeed.v1.Lineage
 	(*SinkEntry)(nil),       // 16: rangefeed.v1.SinkEntry
+	(*TimelineStart)(nil),   // 17: rangefeed.v1.TimelineStart
 }
 var file_archive_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ArchiveRows.file:type_name -> rangefeed.v1.ArchiveRef
@@ -1013,13 +1025,14 @@ var file_archive_proto_depIdxs = []int32{
 	8,  // 15: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
 	12, // 16: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
 	8,  // 17: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
-	2,  // 18: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 19: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 18: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
+	2,  // 19: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 20: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1028,6 +1041,7 @@ func file_archive_proto_init() {
 		return
 	}
 	file_control_proto_init()
+	file_feed_proto_init()
 	file_lineage_proto_init()
 	file_quorum_proto_init()
 	type x struct{}

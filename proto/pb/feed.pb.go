@@ -1187,7 +1187,9 @@ func (x *FeedNode) GetTimeline() uint64 {
 }
 
 type FeedNowRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for the timelines too, as a backup's log does.
+	Timelines     bool `protobuf:"varint,1,opt,name=timelines,proto3" json:"timelines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,9 +1224,18 @@ func (*FeedNowRequest) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
+func (x *FeedNowRequest) GetTimelines() bool {
+	if x != nil {
+		return x.Timelines
+	}
+	return false
+}
+
 type FeedNowResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	// Oldest first.
+	Timelines     []*TimelineStart `protobuf:"bytes,2,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1277,74 @@ func (x *FeedNowResponse) GetTs() uint64 {
 	return 0
 }
 
+func (x *FeedNowResponse) GetTimelines() []*TimelineStart {
+	if x != nil {
+		return x.Timelines
+	}
+	return nil
+}
+
+type TimelineStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The timeline before had been settled up to settled, and had no timestamp above began.
+	Settled       uint64 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	Began         uint64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineStart) Reset() {
+	*x = TimelineStart{}
+	mi := &file_feed_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineStart) ProtoMessage() {}
+
+func (x *TimelineStart) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineStart.ProtoReflect.Descriptor instead.
+func (*TimelineStart) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TimelineStart) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TimelineStart) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *TimelineStart) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
 type FeedAuditRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1285,7 +1364,7 @@ type FeedAuditRequest struct {
 
 func (x *FeedAuditRequest) Reset() {
 	*x = FeedAuditRequest{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1376,7 @@ func (x *FeedAuditRequest) String() string {
 func (*FeedAuditRequest) ProtoMessage() {}
 
 func (x *FeedAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1389,7 @@ func (x *FeedAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedAuditRequest.ProtoReflect.Descriptor instead.
 func (*FeedAuditRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FeedAuditRequest) GetFrom() uint64 {
@@ -1371,7 +1450,7 @@ type FeedAckRequest struct {
 
 func (x *FeedAckRequest) Reset() {
 	*x = FeedAckRequest{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1462,7 @@ func (x *FeedAckRequest) String() string {
 func (*FeedAckRequest) ProtoMessage() {}
 
 func (x *FeedAckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1475,7 @@ func (x *FeedAckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedAckRequest.ProtoReflect.Descriptor instead.
 func (*FeedAckRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedAckRequest) GetName() string {
@@ -1438,7 +1517,7 @@ type FeedConsumerName struct {
 
 func (x *FeedConsumerName) Reset() {
 	*x = FeedConsumerName{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1529,7 @@ func (x *FeedConsumerName) String() string {
 func (*FeedConsumerName) ProtoMessage() {}
 
 func (x *FeedConsumerName) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1542,7 @@ func (x *FeedConsumerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumerName.ProtoReflect.Descriptor instead.
 func (*FeedConsumerName) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FeedConsumerName) GetName() string {
@@ -1494,7 +1573,7 @@ type FeedConsumer struct {
 
 func (x *FeedConsumer) Reset() {
 	*x = FeedConsumer{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1585,7 @@ func (x *FeedConsumer) String() string {
 func (*FeedConsumer) ProtoMessage() {}
 
 func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1598,7 @@ func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumer.ProtoReflect.Descriptor instead.
 func (*FeedConsumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FeedConsumer) GetName() string {
@@ -1558,7 +1637,7 @@ type FeedListConsumersRequest struct {
 
 func (x *FeedListConsumersRequest) Reset() {
 	*x = FeedListConsumersRequest{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1649,7 @@ func (x *FeedListConsumersRequest) String() string {
 func (*FeedListConsumersRequest) ProtoMessage() {}
 
 func (x *FeedListConsumersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1662,7 @@ func (x *FeedListConsumersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedListConsumersRequest.ProtoReflect.Descriptor instead.
 func (*FeedListConsumersRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 type FeedConsumers struct {
@@ -1596,7 +1675,7 @@ type FeedConsumers struct {
 
 func (x *FeedConsumers) Reset() {
 	*x = FeedConsumers{}
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1687,7 @@ func (x *FeedConsumers) String() string {
 func (*FeedConsumers) ProtoMessage() {}
 
 func (x *FeedConsumers) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1700,7 @@ func (x *FeedConsumers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumers.ProtoReflect.Descriptor instead.
 func (*FeedConsumers) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{21}
+	return file_feed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FeedConsumers) GetConsumers() []*FeedConsumer {
@@ -1639,7 +1718,7 @@ type FeedDeleteConsumerResponse struct {
 
 func (x *FeedDeleteConsumerResponse) Reset() {
 	*x = FeedDeleteConsumerResponse{}
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1730,7 @@ func (x *FeedDeleteConsumerResponse) String() string {
 func (*FeedDeleteConsumerResponse) ProtoMessage() {}
 
 func (x *FeedDeleteConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1743,7 @@ func (x *FeedDeleteConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedDeleteConsumerResponse.ProtoReflect.Descriptor instead.
 func (*FeedDeleteConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{22}
+	return file_feed_proto_rawDescGZIP(), []int{23}
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1777,10 +1856,16 @@ const file_feed_proto_rawDesc = "" +
 	"\x05peers\x18\x04 \x03(\tR\x05peers\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x10\n" +
-	"\x0eFeedNowRequest\"!\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\".\n" +
+	"\x0eFeedNowRequest\x12\x1c\n" +
+	"\ttimelines\x18\x01 \x01(\bR\ttimelines\"\\\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +
-	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\xd0\x01\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x129\n" +
+	"\ttimelines\x18\x02 \x03(\v2\x1b.rangefeed.v1.TimelineStartR\ttimelines\"O\n" +
+	"\rTimelineStart\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x04R\x05began\"\xd0\x01\n" +
 	"\x10FeedAuditRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12*\n" +
@@ -1836,7 +1921,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_feed_proto_goTypes = []any{
 	(*FeedIDs)(nil),                    // 0: rangefeed.v1.FeedIDs
 	(*FeedPartition)(nil),              // 1: rangefeed.v1.FeedPartition
@@ -1854,18 +1939,19 @@ var file_feed_proto_goTypes = []any{
 	(*FeedNode)(nil),                   // 13: rangefeed.v1.FeedNode
 	(*FeedNowRequest)(nil),             // 14: rangefeed.v1.FeedNowRequest
 	(*FeedNowResponse)(nil),            // 15: rangefeed.v1.FeedNowResponse
-	(*FeedAuditRequest)(nil),           // 16: rangefeed.v1.FeedAuditRequest
-	(*FeedAckRequest)(nil),             // 17: rangefeed.v1.FeedAckRequest
-	(*FeedConsumerName)(nil),           // 18: rangefeed.v1.FeedConsumerName
-	(*FeedConsumer)(nil),               // 19: rangefeed.v1.FeedConsumer
-	(*FeedListConsumersRequest)(nil),   // 20: rangefeed.v1.FeedListConsumersRequest
-	(*FeedConsumers)(nil),              // 21: rangefeed.v1.FeedConsumers
-	(*FeedDeleteConsumerResponse)(nil), // 22: rangefeed.v1.FeedDeleteConsumerResponse
-	(*Loss)(nil),                       // 23: rangefeed.v1.Loss
-	(*SinkRun)(nil),                    // 24: rangefeed.v1.SinkRun
-	(*Period)(nil),                     // 25: rangefeed.v1.Period
-	(*SinkReport)(nil),                 // 26: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),         // 27: rangefeed.v1.SinkReportResponse
+	(*TimelineStart)(nil),              // 16: rangefeed.v1.TimelineStart
+	(*FeedAuditRequest)(nil),           // 17: rangefeed.v1.FeedAuditRequest
+	(*FeedAckRequest)(nil),             // 18: rangefeed.v1.FeedAckRequest
+	(*FeedConsumerName)(nil),           // 19: rangefeed.v1.FeedConsumerName
+	(*FeedConsumer)(nil),               // 20: rangefeed.v1.FeedConsumer
+	(*FeedListConsumersRequest)(nil),   // 21: rangefeed.v1.FeedListConsumersRequest
+	(*FeedConsumers)(nil),              // 22: rangefeed.v1.FeedConsumers
+	(*FeedDeleteConsumerResponse)(nil), // 23: rangefeed.v1.FeedDeleteConsumerResponse
+	(*Loss)(nil),                       // 24: rangefeed.v1.Loss
+	(*SinkRun)(nil),                    // 25: rangefeed.v1.SinkRun
+	(*Period)(nil),                     // 26: rangefeed.v1.Period
+	(*SinkReport)(nil),                 // 27: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),         // 28: rangefeed.v1.SinkReportResponse
 }
 var file_feed_proto_depIdxs = []int32{
 	1,  // 0: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
@@ -1876,38 +1962,39 @@ var file_feed_proto_depIdxs = []int32{
 	9,  // 5: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
 	7,  // 6: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
 	10, // 7: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
-	23, // 8: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
+	24, // 8: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
 	2,  // 9: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
 	1,  // 10: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
-	2,  // 11: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	1,  // 12: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	24, // 13: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
-	19, // 14: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	3,  // 15: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	12, // 16: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	14, // 17: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	16, // 18: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	25, // 19: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
-	17, // 20: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	20, // 21: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	18, // 22: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	18, // 23: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	26, // 24: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	4,  // 25: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	13, // 26: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	15, // 27: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	7,  // 28: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	0,  // 29: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
-	19, // 30: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	21, // 31: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	19, // 32: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	22, // 33: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	27, // 34: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 11: rangefeed.v1.FeedNowResponse.timelines:type_name -> rangefeed.v1.TimelineStart
+	2,  // 12: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 13: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	25, // 14: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
+	20, // 15: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	3,  // 16: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	12, // 17: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	14, // 18: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	17, // 19: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	26, // 20: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
+	18, // 21: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	21, // 22: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	19, // 23: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	19, // 24: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	27, // 25: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	4,  // 26: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	13, // 27: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	15, // 28: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	7,  // 29: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	0,  // 30: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
+	20, // 31: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	22, // 32: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	20, // 33: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	23, // 34: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	28, // 35: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1919,15 +2006,15 @@ func file_feed_proto_init() {
 	file_sink_proto_init()
 	file_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[4].OneofWrappers = []any{}
-	file_feed_proto_msgTypes[17].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[18].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -204,9 +204,14 @@ func (s *Server) awaitPeers(ctx context.Context, known []string) {
 	}
 }
 
-func (s service) Now(ctx context.Context, _ *pb.FeedNowRequest) (*pb.FeedNowResponse, error) {
+func (s service) Now(ctx context.Context, m *pb.FeedNowRequest) (*pb.FeedNowResponse, error) {
 	now, err := s.now(ctx)
-	return &pb.FeedNowResponse{Ts: uint64(now)}, grpcError(err)
+	reply := &pb.FeedNowResponse{Ts: uint64(now)}
+	if m.GetTimelines() {
+		view, _ := s.cfg.Control.View()
+		reply.Timelines = view.Timelines.Starts()
+	}
+	return reply, grpcError(err)
 }
 
 func (s service) Audit(ctx context.Context, m *pb.FeedAuditRequest) (*pb.FeedSum, error) {

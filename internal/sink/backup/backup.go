@@ -182,6 +182,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		Cluster: cluster, Partition: w.slot.Partition, Partitions: w.session.Partition.Of,
 		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress, Ids: ids,
 	}
+	w.noteTimelines(ctx, timeline, segment)
 	if err := w.to.AppendSegment(ctx, w.slot, w.number, segment); err != nil {
 		return fmt.Errorf("create segment %d: %w", w.number, err)
 	}
