@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"os"
@@ -11,7 +12,27 @@ import (
 	"github.com/tikv/client-go/v2/config"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+
+	"github.com/rangefeed/rangefeed/internal/agent"
+	"github.com/rangefeed/rangefeed/internal/certs"
 )
+
+// ownerSource returns what names the client as an owner from now on, or nothing if it has no certificate.
+func ownerSource(first *tls.Config) (string, error) {
+	if first == nil || first.GetClientCertificate == nil {
+		return "", nil
+	}
+	own, err := first.GetClientCertificate(nil)
+	if err != nil {
+		return "", err
+	}
+	leaf, err := x509.ParseCertificate(own.Certificate[0])
+	if err != nil {
+		return "", err
+	}
+	id, err := certs.Identify(leaf)
+	return agent.OwnerSource(id.Name), err
+}
 
 // currentFiles has each handshake read the authorities afresh. Without TLS, first is nil.
 func currentFiles(files config.Security, first *tls.Config) grpc.DialOption {

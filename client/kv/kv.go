@@ -91,6 +91,10 @@ func open(ctx context.Context, cfg Config) (*txnkv.Client, *pdconn.Conn, error) 
 	if err != nil {
 		return nil, nil, fmt.Errorf("load certificates: %w", err)
 	}
+	source, err := ownerSource(tlsConfig)
+	if err != nil {
+		return nil, nil, fmt.Errorf("load certificates: %w", err)
+	}
 	release, err := healthChecks.claim(security)
 	if err != nil {
 		return nil, nil, err
@@ -109,7 +113,7 @@ func open(ctx context.Context, cfg Config) (*txnkv.Client, *pdconn.Conn, error) 
 	}
 	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
 	stores := newStores(dialDirectly(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec()))), dialling)
-	stores.authority, stores.controlTrip = cfg.CA, controlTrip(ctx, conn)
+	stores.source, stores.authority, stores.controlTrip = source, cfg.CA, controlTrip(ctx, conn)
 	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon{tikv.NewMockSafePointKV(), conn}, stores)
 	if err != nil {
 		control.Close()

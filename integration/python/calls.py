@@ -70,6 +70,9 @@ def ours(control, certs=None):
     locked = []
 
     def call(verb, ts, a, b):
+        if verb == "reconnect":
+            db.close()
+            return ""
         if verb == "finish":
             return outcome(locked.pop())
         if verb == "get":

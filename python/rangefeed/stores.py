@@ -4,7 +4,6 @@ import bisect
 import contextlib
 import queue
 import random
-import secrets
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -18,6 +17,7 @@ except ImportError as missing:
     raise ImportError("the writer needs grpcio: install this package as rangefeed[writer]") from missing
 
 from .errors import Refused, Unavailable
+from .owner import new_owner
 from .wire import Field, Message, decode_key, encode_key, pack
 
 _CONTROL_SECONDS = 3.0
@@ -119,7 +119,7 @@ class Stores:
         self._preferred = 0
         self._sequenced, self._advice_due = False, float("-inf")
         self._cluster = 0  # That of the first answer. Nodes of any other refuse us.
-        self._owner = b"rangefeed-owner/" + secrets.token_bytes(16)  # No writer without this tag can commit our transactions.
+        self._owner = new_owner(self._certs)
 
     def close(self) -> None:
         with self._lock:
@@ -185,7 +185,7 @@ class Stores:
         found = self._ask_control("GetRegion", [(2, encode_key(key))], 2, patience)
         region, source = found.message(2), self._preferred
         store = self._ask_control("GetStore", [(2, found.message(3).number(2))], 2, patience).message(2)
-        context = pack([(1, region.number(1)), (2, region.string(4)), (3, found.string(3)), (18, self._owner), (35, self._cluster)])
+        context = pack([(1, region.number(1)), (2, region.string(4)), (3, found.string(3)), *self._owner, (35, self._cluster)])
         place = Place(decode_key(region.string(2)), decode_key(region.string(3)), context, store.text(2), source)
         with self._lock:
             self._places = [other for other in self._places if not (other.reaches(place.start) and place.reaches(other.start))]

@@ -3,6 +3,7 @@ import io.rangefeed.Transaction;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.lang.reflect.Method;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ import org.tikv.txn.KVClient;
 
 /**
  * Makes the call on each line of its input, and prints the answer. See integration/calls_test.go.
- * Its arguments are "stock", "ours" or "sessionless", and control's addresses.
+ * Its arguments are "stock", "ours" or "sessionless", control's addresses, and perhaps a directory of certificates.
  */
 public final class Calls {
   interface Handler {
@@ -37,17 +38,29 @@ public final class Calls {
   private static Transaction locked;
 
   public static void main(String[] args) throws Exception {
-    TiSession session = args[0].equals("sessionless") ? null : TiSession.create(TiConfiguration.createDefault(args[1]));
+    Path certs = args.length > 2 ? Path.of(args[2]) : null;
+    TiSession session = args[0].equals("sessionless") ? null : TiSession.create(configure(args[1], certs));
     serve(words -> {
       long ts = Long.parseUnsignedLong(words[1]);
       if (args[0].equals("stock")) {
         return stock(session, words[0], ts, words[2], words[3]);
       } else if (db == null) {
-        db = session != null ? Database.on(session) : Database.connect(args[1], null, Duration.ofSeconds(Long.parseLong(System.getenv("GIVE_UP_AFTER"))));
+        db = session != null ? Database.on(session) : Database.connect(args[1], certs, Duration.ofSeconds(Long.parseLong(System.getenv("GIVE_UP_AFTER"))));
       }
       return ours(session, words[0], ts, words[2], words[3]);
     });
     System.exit(0); // A session leaves threads behind.
+  }
+
+  private static TiConfiguration configure(String control, Path certs) {
+    TiConfiguration conf = TiConfiguration.createDefault(control);
+    if (certs != null) {
+      conf.setTlsEnable(true);
+      conf.setTrustCertCollectionFile(certs.resolve("ca.crt").toString());
+      conf.setKeyCertChainFile(certs.resolve("tls.crt").toString());
+      conf.setKeyFile(certs.resolve("tls.key").toString());
+    }
+    return conf;
   }
 
   static void serve(Handler handler) throws Exception {

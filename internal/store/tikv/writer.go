@@ -6,6 +6,8 @@ import (
 	"hash/maphash"
 	"net"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
 	"github.com/rangefeed/rangefeed/internal/agent"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
@@ -51,11 +53,15 @@ func ownerOf(caller string) txn.Owner {
 	return hashOwner([]byte(caller))
 }
 
-// ownerWith returns the owner of a request with the given resource_group_tag. A
-// secret there sets its writer apart from others that have the same certificate, or none.
-func (s sender) ownerWith(tag []byte) txn.Owner {
+// ownerWith returns the owner of a request. A secret in its context sets its
+// writer apart from all others, so that writer may go by whichever name it likes.
+func (s sender) ownerWith(context *kvrpcpb.Context) txn.Owner {
+	tag := context.GetResourceGroupTag()
 	if !agent.IsOwnerTag(tag) {
 		return s.owner
+	}
+	if name, ok := agent.OwnerName(context.GetRequestSource()); ok {
+		s.owner = ownerOf(name)
 	}
 	return hashOwner(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(s.owner)), tag...))
 }

@@ -3,6 +3,10 @@ package tikv
 import (
 	"net"
 	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/agent"
 )
 
 type connFrom struct {
@@ -34,5 +38,20 @@ func TestAnOriginIsAHostWhateverTheConnectionAndCertificate(t *testing.T) {
 	}
 	if first := from(1, 1, "").origin; first == 0 || first != from(1, 2, "billing").origin || first == from(2, 1, "").origin {
 		t.Error("an origin is not a host")
+	}
+}
+
+func TestOnlyAWriterWithASecretKeepsItsFirstName(t *testing.T) {
+	before, after := sender{owner: ownerOf("first")}, sender{owner: ownerOf("second")}
+	secret, source := agent.NewOwnerTag(), agent.OwnerSource("first")
+	// Stores that ignore the source compute this one, and may share a cluster with ours.
+	owner := before.ownerWith(&kvrpcpb.Context{ResourceGroupTag: secret})
+	if own := (&kvrpcpb.Context{ResourceGroupTag: secret, RequestSource: source}); before.ownerWith(own) != owner || after.ownerWith(own) != owner {
+		t.Error("one writer is two owners")
+	}
+	for _, tag := range [][]byte{nil, agent.NewOwnerTag()} {
+		if got := after.ownerWith(&kvrpcpb.Context{ResourceGroupTag: tag, RequestSource: source}); got == owner || got == before.ownerWith(nil) {
+			t.Errorf("with the tag %q, a writer passes for another", tag)
+		}
 	}
 }

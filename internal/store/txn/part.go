@@ -111,8 +111,8 @@ func Prepare(req *kvrpcpb.PrewriteRequest) Command {
 	keys, start := c.Keys, c.Start
 	c.Part, c.Shares, c.Latest, c.Eval = p, p.blind, start, func(r *Range) Outcome {
 		id := ID{Start: start, Digest: p.digestBy(r.Owner)}
-		if l := r.Table.lockOf(req.PrimaryLock, id); l != nil {
-			return waitFor(l, maxLockWait)
+		if wait := r.awaitOwnPart(req.PrimaryLock, start); wait != nil { // Whatever its digest: see earlierOutcome.
+			return Outcome{Wait: wait}
 		}
 		past := r.records(anchor, start)
 		out, ended := r.earlierOutcome(req.PrimaryLock, id, past.of(req.PrimaryLock))
@@ -156,6 +156,8 @@ func (r *Range) earlierOutcome(anchor []byte, id ID, rec record) (out Outcome, e
 		return Outcome{Reply: committedAt(rec.stamp), Certain: true}, true
 	case r.forgot(id.Start):
 		return Outcome{Err: ErrForgotten}, true
+	case rec.stamp != 0: // That was an impostor, or this very writer under another name.
+		return Outcome{Err: ErrCommittedApart}, true
 	case rec.barsAnchor():
 		return Outcome{Reply: Dropped(), Certain: true, Idle: anchor}, true
 	}

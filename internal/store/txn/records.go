@@ -26,9 +26,9 @@ type record struct {
 	digest string
 }
 
-// barred reports whether the transaction has not committed the key, and can never lock it.
+// barred reports whether a two-phase transaction has not committed the key, and can never lock it.
 // Another's commit bars it as surely as a rollback record would, since each prewrite of the
-// key will meet that conflict. The losers of a hot key therefore need no record.
+// key will meet that conflict. Where the protocol is not known, see [record.barsAnchor].
 func (rec record) barred() bool { return rec.rolledBack || rec.winner.Kind != 0 }
 
 // readRecord reads key's record from a cursor that begins at start. If the transaction

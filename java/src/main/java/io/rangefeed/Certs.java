@@ -75,7 +75,7 @@ record Certs(Path dir) {
     return store;
   }
 
-  private static Certificate[] certificates(Path file) throws GeneralSecurityException, IOException {
+  static Certificate[] certificates(Path file) throws GeneralSecurityException, IOException {
     try (InputStream in = Files.newInputStream(file)) {
       Certificate[] all = CertificateFactory.getInstance("X.509").generateCertificates(in).toArray(Certificate[]::new);
       if (all.length == 0) {

@@ -4,7 +4,6 @@ import io.rangefeed.Control.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.tikv.kvproto.Errorpb;
@@ -16,17 +15,14 @@ import org.tikv.shade.io.grpc.Status;
 import org.tikv.shade.io.grpc.StatusRuntimeException;
 
 /** Takes requests to the leader of each range, through whatever fails or moves. Each step is tried for giveUpMs. */
-record Cluster(Control control, long giveUpMs) {
-  record Leader(Route route, TikvGrpc.TikvBlockingStub stub) {
+record Cluster(Control control, Owner owner, long giveUpMs) {
+  record Leader(Route route, Owner owner, TikvGrpc.TikvBlockingStub stub) {
     Context.Builder context() {
-      return Context.newBuilder().setRegionId(route.range().getId()).setRegionEpoch(route.range().getRegionEpoch())
-          .setPeer(route.leader()).setResourceGroupTag(OWNER);
+      return owner.context().setRegionId(route.range().getId()).setRegionEpoch(route.range().getRegionEpoch()).setPeer(route.leader());
     }
   }
 
   static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
-  /** It names this process in every request, so that stores let no other commit its transactions. */
-  private static final ByteString OWNER = ByteString.copyFromUtf8("rangefeed-owner/" + UUID.randomUUID());
 
   private static final int TRIES_PER_CONTROL_NODE = 3;
   private static final long FIRST_TRY_MS = 3_000;
@@ -80,7 +76,7 @@ record Cluster(Control control, long giveUpMs) {
       }
       Object why;
       try {
-        R reply = send.apply(new Leader(route, TikvGrpc.newBlockingStub(channel).withDeadlineAfter(waitMs, TimeUnit.MILLISECONDS)));
+        R reply = send.apply(new Leader(route, owner, TikvGrpc.newBlockingStub(channel).withDeadlineAfter(waitMs, TimeUnit.MILLISECONDS)));
         Errorpb.Error refusal = refusalIn.apply(reply);
         if (refusal.getSerializedSize() == 0) {
           return reply;

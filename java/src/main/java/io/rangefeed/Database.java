@@ -55,7 +55,8 @@ public final class Database implements AutoCloseable {
     List<String> addresses = Addresses.parse(control);
     Channels channels = new Channels(certs == null ? null : new Certs(certs));
     Control nodes = new Control(addresses, 0, channels::to);
-    Database db = new Database(new Cluster(nodes, Patience.msOf(giveUpAfter)), channels::close);
+    Owner owner = certs == null ? Owner.NAMELESS : Owner.of(new Certs(certs).chain());
+    Database db = new Database(new Cluster(nodes, owner, Patience.msOf(giveUpAfter)), channels::close);
     try {
       db.now();
     } catch (RuntimeException failure) {
@@ -73,7 +74,7 @@ public final class Database implements AutoCloseable {
       HostMapping hosts = client.getHostMapping();
       List<String> addresses = client.getPdAddrs().stream().map(URI::getAuthority).toList();
       Control nodes = new Control(addresses, client.getClusterId(), address -> channels.getChannel(address, hosts));
-      return new Database(new Cluster(nodes, GIVE_UP_MS), () -> {});
+      return new Database(new Cluster(nodes, Owner.of(session.getConf()), GIVE_UP_MS), () -> {});
     });
   }
 

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+func TestAPartUnderAnotherOwnerIsNeverToldThatItsCommitWasDropped(t *testing.T) {
+	for name, request := range map[string]func(*partsTxn, int) txn.Command{"a copy": (*partsTxn).part, "a cancel": (*partsTxn).cancel} {
+		t.Run(name, func(t *testing.T) {
+			c := newPartsRig(t)
+			tx := c.blind("a", "z")
+			renamed := func() *answer {
+				command := request(tx, 0)
+				command.Owner++
+				a := c.left.submit(command)
+				c.runInSession(3 * TickInterval)
+				return a
+			}
+			first := tx.vote(0)
+			whileLocked, commit := renamed(), c.now()
+			tx.stamp(c.left, 0, commit)
+			c.expectOutcome(first, commit)
+			for _, a := range []*answer{whileLocked, renamed()} {
+				if c.until("it is answered", func() bool { return a.done }); !errors.Is(a.err, txn.ErrCommittedApart) {
+					t.Errorf("it was told %v, with the error %v", a.reply, a.err)
+				}
+			}
+		})
+	}
+}
+
+func TestABlindPartIsBarredOnceItHasBeenCalledRolledBack(t *testing.T) {
+	key := []byte("a")
+	for name, ask := range map[string]func(start uint64) txn.Command{
+		"by a rollback": func(start uint64) txn.Command {
+			return txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: start, Keys: [][]byte{key}})
+		},
+		"by a check": func(start uint64) txn.Command {
+			return txn.CheckStatus(&kvrpcpb.CheckTxnStatusRequest{LockTs: start, PrimaryKey: key})
+		},
+		"by a cleanup": func(start uint64) txn.Command {
+			return txn.Cleanup(&kvrpcpb.CleanupRequest{StartVersion: start, Key: key})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newPartsRig(t)
+			tx := c.blind("a")
+			c.put("a")
+			c.call(ask(uint64(tx.start)))
+			late := c.left.submit(tx.part(0))
+			if c.runInSession(3 * TickInterval); tx.ticket(c.left, 0) >= 0 {
+				t.Fatal("the late part was locked")
+			}
+			c.expectOutcome(late, 0)
+		})
+	}
+}
