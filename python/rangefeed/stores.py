@@ -4,18 +4,13 @@ import bisect
 import contextlib
 import queue
 import random
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-try:
-    import grpc
-except ImportError as missing:
-    raise ImportError("the writer needs grpcio: install this package as rangefeed[writer]") from missing
-
+from .channels import Channels, Unanswered, start
 from .errors import Refused, Unavailable
 from .owner import new_owner
 from .wire import Field, Message, decode_key, encode_key, pack
@@ -30,13 +25,6 @@ _ADVICE_SECONDS = 5.0
 """Control is asked again how to commit after this long."""
 _MAX_PAUSE = 0.2
 _LOGICAL_BITS = 18
-_OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
-_FINAL = {
-    grpc.StatusCode.PERMISSION_DENIED: "forbidden",
-    grpc.StatusCode.UNAUTHENTICATED: "forbidden",
-    grpc.StatusCode.INVALID_ARGUMENT: "bad_request",
-    grpc.StatusCode.OUT_OF_RANGE: "outcome_unknown",
-}
 _WITHOUT_EFFECT = "forbidden", "outcome_unknown"
 """A request that is refused with these has done nothing, whatever an earlier copy has."""
 
@@ -49,15 +37,8 @@ def at_once(jobs: Sequence[Callable[[], T]]) -> Iterator[T]:
         yield jobs[0]()
         return
     results: queue.SimpleQueue[tuple[T] | BaseException] = queue.SimpleQueue()
-
-    def run(job: Callable[[], T]) -> None:
-        try:
-            results.put((job(),))
-        except BaseException as failure:
-            results.put(failure)
-
     for job in jobs:
-        threading.Thread(target=run, args=(job,), daemon=True).start()
+        start(job, results)
     for _ in jobs:
         if isinstance(result := results.get(), BaseException):
             raise result
@@ -100,32 +81,22 @@ class Place:
         return not self.end or key < self.end
 
 
-class _Unanswered(Exception):
-    def __init__(self, why: str, late: bool) -> None:
-        super().__init__(why)
-        self.late = late
-
-
 class Stores:
     def __init__(self, control: Sequence[str], certs: str | Path | None) -> None:
         if isinstance(control, str) or not control:
             raise ValueError("give a list with the address of at least one control node")
         self._control = list(control)
-        self._certs = None if certs is None else Path(certs)
-        self._credentials()  # A missing file is an error now, and not at the first call.
-        self._lock = threading.Lock()
-        self._channels: dict[str, grpc.Channel] = {}
-        self._places: list[Place] = []  # Sorted, and without overlaps.
+        directory = None if certs is None else Path(certs)
+        self._channels = Channels(directory)
+        # Sorted, and without overlaps. It is only ever replaced, so it needs no lock that a signal or a fork could leave held.
+        self._places: list[Place] = []
         self._preferred = 0
         self._sequenced, self._advice_due = False, float("-inf")
         self._cluster = 0  # That of the first answer. Nodes of any other refuse us.
-        self._owner = new_owner(self._certs)
+        self._owner = new_owner(directory)
 
     def close(self) -> None:
-        with self._lock:
-            channels, self._channels = self._channels, {}
-        for channel in channels.values():
-            channel.close()
+        self._channels.close()
 
     def timestamp(self, patience: Patience, count: int = 1) -> int:
         """Returns the first of some consecutive timestamps."""
@@ -135,7 +106,7 @@ class Stores:
     def sequenced(self) -> bool:
         """Says whether the cluster asks for sequenced commits. Both protocols are always right, so an old answer will do."""
         if time.monotonic() >= self._advice_due:
-            with contextlib.suppress(_Unanswered, Refused, Unavailable):  # Earlier builds do not have this call.
+            with contextlib.suppress(Unanswered, Refused, Unavailable):  # Earlier builds do not have this call.
                 reply = self._send(self._control[self._preferred], "/pdpb.PD/LoadGlobalConfig", b"", _CONTROL_SECONDS)
                 self._sequenced = any((item.text(1), item.text(2)) == ("commit", "sequenced") for item in reply.messages(1))
             self._advice_due = time.monotonic() + _ADVICE_SECONDS
@@ -157,7 +128,7 @@ class Stores:
         seconds, failed, since = _STORE_SECONDS, None, 0.0
         while True:
             place = self._locate(key, patience)
-            request = pack([(1, place.context + pack((13, start) for start in passing)), *fields(place)])
+            request = pack([(1, place.context + pack((13, txn) for txn in passing)), *fields(place)])
             try:
                 reply = self._send(place.address, "/tikvpb.Tikv/" + method, request, seconds + len(request) / (1 << 20))
                 if not reply.has(1):
@@ -166,11 +137,10 @@ class Stores:
             except (Refused, Unavailable) as failure:
                 patience.lost |= not isinstance(failure, Refused) or failure.code not in _WITHOUT_EFFECT
                 raise
-            except _Unanswered as failure:
+            except Unanswered as failure:
                 patience.lost = True
                 why, seconds = str(failure), seconds * (2 if failure.late else 1)
-            with self._lock:
-                self._places = [other for other in self._places if other is not place]
+            self._places = [other for other in self._places if other is not place]
             if place != failed:
                 failed, since = place, time.monotonic()
             elif time.monotonic() > since + _STALE_SECONDS:
@@ -178,18 +148,18 @@ class Stores:
             patience.wait(why)
 
     def _locate(self, key: bytes, patience: Patience) -> Place:
-        with self._lock:
-            at = bisect.bisect_right(self._places, key, key=lambda place: place.start)
-            if at > 0 and self._places[at - 1].reaches(key):
-                return self._places[at - 1]
+        places = self._places
+        at = bisect.bisect_right(places, key, key=lambda place: place.start)
+        if at > 0 and places[at - 1].reaches(key):
+            return places[at - 1]
         found = self._ask_control("GetRegion", [(2, encode_key(key))], 2, patience)
         region, source = found.message(2), self._preferred
         store = self._ask_control("GetStore", [(2, found.message(3).number(2))], 2, patience).message(2)
         context = pack([(1, region.number(1)), (2, region.string(4)), (3, found.string(3)), *self._owner, (35, self._cluster)])
         place = Place(decode_key(region.string(2)), decode_key(region.string(3)), context, store.text(2), source)
-        with self._lock:
-            self._places = [other for other in self._places if not (other.reaches(place.start) and place.reaches(other.start))]
-            bisect.insort(self._places, place, key=lambda place: place.start)
+        places = [other for other in self._places if not (other.reaches(place.start) and place.reaches(other.start))]
+        bisect.insort(places, place, key=lambda place: place.start)
+        self._places = places
         return place
 
     def _ask_control(self, method: str, fields: list[Field], wanted: int, patience: Patience) -> Message:
@@ -200,36 +170,14 @@ class Stores:
             try:
                 reply = self._send(self._control[at], "/pdpb.PD/" + method, request, _CONTROL_SECONDS)
                 cluster = reply.message(1).number(1)
-                with self._lock:
-                    self._cluster = self._cluster or cluster
+                self._cluster = self._cluster or cluster
                 if reply.has(wanted) and cluster == self._cluster:
                     return reply
                 why = f"{self._control[at]} has no answer to {method} yet"
-            except _Unanswered as failure:
+            except Unanswered as failure:
                 why = str(failure)
             self._preferred = (at + 1) % len(self._control)
             patience.wait(why)
 
     def _send(self, address: str, method: str, request: bytes, seconds: float) -> Message:
-        with self._lock:
-            channel = self._channels.get(address)
-            if channel is None:
-                credentials = self._credentials()
-                channel = grpc.secure_channel(address, credentials, _OPTIONS) if credentials else grpc.insecure_channel(address, _OPTIONS)
-                self._channels[address] = channel
-        try:
-            # On the wire a stream of one request and one reply, as for a timestamp, is a unary call.
-            send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(method)
-            return Message(send(request, timeout=seconds))
-        except grpc.RpcError as failure:
-            if failure.code() in _FINAL:
-                raise Refused(_FINAL[failure.code()], f"{address}: {failure.details()}") from None
-            with self._lock:  # A new channel dials at once, and with renewed certificates. Other threads may still be using this one.
-                if self._channels.get(address) is channel:
-                    del self._channels[address]
-            raise _Unanswered(f"{address}: {failure.details()}", failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED) from None
-
-    def _credentials(self) -> grpc.ChannelCredentials | None:
-        if self._certs is None:
-            return None
-        return grpc.ssl_channel_credentials(*((self._certs / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")))
+        return Message(self._channels.call(address, method, request, seconds))

@@ -7,6 +7,7 @@ import contextlib
 import functools
 import heapq
 import inspect
+import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -247,7 +248,13 @@ class Transaction(Snapshot):
         self._sent = 0  # So many of them may have two-phase locks.
         self._commit_ts = 0  # Once it is set, all keys were locked, and a commit may have been sent.
         self._outcome: int | Aborted | None = None
-        self._turn = threading.Lock()  # A call that its caller has given up, as asyncio does at a deadline, runs on in its thread.
+        self._lock = threading.RLock()  # A call that its caller has given up, as asyncio does at a deadline, runs on in its thread.
+        self._committing, self._process = False, os.getpid()
+
+    def _turn(self) -> "threading.RLock":
+        if os.getpid() != self._process:  # Two processes would send different writes under one name, and be told of one commit.
+            raise Error("this transaction was begun before a fork, and only that process can write to it or commit it: begin another")
+        return self._lock
 
     def put(self, key: bytes | str, value: bytes | str) -> None:
         self._write(key, _bytes(value))
@@ -256,7 +263,7 @@ class Transaction(Snapshot):
         self._write(key, None)
 
     def _write(self, key: bytes | str, value: bytes | None) -> None:
-        with self._turn:
+        with self._turn():
             if self._keys is not None:
                 raise Error("commit() has been called, so this transaction takes no more writes: begin another")
             self._writes[_bytes(key)] = value
@@ -266,12 +273,18 @@ class Transaction(Snapshot):
 
         A call waits for any that is still running. A transaction without writes returns the timestamp of its reads.
         """
-        with self._turn:
+        with self._turn():
+            nested = self._committing
             try:
+                self._committing = True
+                if nested:
+                    raise Unknown(f"a signal's handler has interrupted the commit of transaction {self.ts}: call it again afterwards")
                 return self._commit()
             except Unknown as unknown:
                 unknown.transaction = self
                 raise
+            finally:
+                self._committing = nested
 
     def _commit(self) -> int:
         if self._keys is None:

@@ -5,7 +5,8 @@ import pickle
 import unittest
 
 from rangefeed import Refused
-from rangefeed.stores import Place, _Unanswered
+from rangefeed.channels import Unanswered
+from rangefeed.stores import Place
 from rangefeed.wire import Message, pack
 from rangefeed.writer import Aborted, Database, Transaction, Unknown
 
@@ -22,7 +23,7 @@ OVERLOADED = refusal(2, b"overloaded")
 LOCKED = refusal(1, pack([(2, 7)]))
 CONFLICT = refusal(4, pack([(3, b"a")]))
 ABORT = refusal(3, b"no")
-LOST = _Unanswered("the reply was lost", late=False)
+LOST = Unanswered("the reply was lost", late=False)
 GARBLED = b"\xff"
 FORGOTTEN = Refused("outcome_unknown", "it lies below the horizon")
 
