@@ -7,7 +7,8 @@ import (
 )
 
 // maxSpareAge keeps the oracle's shedding of an overload, which it applies to start timestamps, nearly current.
-const maxSpareAge = 500 * time.Millisecond
+// Stores also take a start for the time of sending, when they hold new parts back for a claim or a transfer.
+const maxSpareAge = 20 * time.Millisecond
 
 // Spares are start timestamps that a writer has taken beforehand. A transaction that has read nothing needs its start
 // only as a name, so it need not wait for one. A writer orders one spare for each that it tries to take. It then has

@@ -25,6 +25,9 @@ const (
 	claimWindow = 300 * time.Millisecond
 	// claimGrace is how long a claim outlasts a commit, so that the next writer need not wait for new sharers to end.
 	claimGrace = 100 * time.Millisecond
+	// claimLateness is how far into a window the parts of earlier transactions still pass. An old
+	// start does not show that other parts are locked already, since it may have been taken beforehand.
+	claimLateness = 100 * time.Millisecond
 	// A store takes no claims beyond maxClaims.
 	maxClaims = 1 << 14
 	// claimants is the owner of a latch that nobody takes, and that is released when a commit shortens its key's claim.
@@ -76,7 +79,8 @@ func (sch *scheduler) awaitClaim(req *Request) bool {
 	for _, key := range c.Keys {
 		id := latch.On(key, claimants)
 		// An earlier transaction may have locked another claimed key, which it would keep while this part waited.
-		if cl := sch.claims[id]; fence < cl.until && (c.Part.Alone() || c.Start > max(cl.since, opened)) {
+		cl := sch.claims[id]
+		if began := max(cl.since, opened); fence < cl.until && (c.Part.Alone() || c.Start > began || fence > began.Add(claimLateness)) {
 			sch.overdue(req)
 			sch.latches.Wait(req, id, now+max(min(left, cl.until.Sub(fence)), 1))
 			return true

@@ -13,10 +13,11 @@ import (
 // A blindFlood begins one blind transaction at every tick. Each is stamped only once the next has been sent, so their keys are never free.
 type blindFlood struct {
 	*partsRig
-	keys    []string
-	open    []*partsTxn // Not yet stamped.
-	answers []*answer   // One for each blind transaction.
-	delayed int         // How many of those did not vote at once.
+	keys     []string
+	open     []*partsTxn   // Not yet stamped.
+	answers  []*answer     // One for each blind transaction.
+	delayed  int           // How many of those did not vote at once.
+	startAge time.Duration // How long before its transaction each start was taken.
 }
 
 // send submits all parts of a transaction, which is stamped once they have all voted.
@@ -40,7 +41,7 @@ func (f *blindFlood) voted(tx *partsTxn) bool {
 func (f *blindFlood) flow(d time.Duration) {
 	for ; d > 0; d -= TickInterval {
 		earlier, next := f.open, f.blind(f.keys...)
-		f.open = nil
+		f.open, next.start = nil, next.start.Add(-f.startAge)
 		f.answers = append(f.answers, f.send(next)[0])
 		if f.settle(); !f.voted(next) {
 			f.delayed++
@@ -134,6 +135,16 @@ func TestOtherWritersGetTurnsInAFloodOfBlindWrites(t *testing.T) {
 			}
 			f.expectAllCommit()
 		})
+	}
+}
+
+func TestBlindWritersWithOldStartsStarveNobody(t *testing.T) {
+	f := &blindFlood{partsRig: newPartsRig(t), keys: []string{"a", "z"}, startAge: 400 * time.Millisecond}
+	f.runInSession(time.Second)
+	for try := 0; !f.tryTwoPhases(); try++ {
+		if try == 100 {
+			t.Fatal("no try has committed")
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -59,4 +60,26 @@ func TestABlindPartIsBarredOnceItHasBeenCalledRolledBack(t *testing.T) {
 			c.expectOutcome(late, 0)
 		})
 	}
+}
+
+func TestAPartInDoubtDoesNotSpread(t *testing.T) {
+	c := newPartsRig(t)
+	doubtful, behind := c.blind("a", "z"), c.blind("ab")
+	doubtful.vote(0)
+	c.left.mute = true
+	c.dial(c.left)
+	behind.vote(0)
+	commit := c.now()
+	behind.stamp(c.left, 0, commit)
+	c.runInSession(300 * time.Millisecond)
+	for _, keys := range []string{"ac", "bc"} {
+		tx := c.blind(keys, "y")
+		a := c.left.submit(tx.part(0))
+		if c.runInSession(300 * time.Millisecond); tx.ticket(c.left, 0) >= 0 {
+			t.Fatalf("a part has locked %s", keys)
+		}
+		c.expectOutcome(a, 0)
+	}
+	c.left.mute = false
+	c.expectEnd("ab", commit)
 }

@@ -157,6 +157,7 @@ func (r *Range) awaitEarlierSharers(locks []*lock, commit timestamp.TS) *Wait {
 			r.Examined++
 			rolledBack := l.holder.decided && l.holder.commit == 0
 			if l != own && !rolledBack && !l.aheadInLog && r.lowestStamp(l.holder) < commit {
+				own.holder.behindStuck = r.stuck(l.holder)
 				// At the next tick, all who wait can follow one another into the log.
 				return waitFor(l, 0).Wait
 			}
