@@ -47,7 +47,7 @@
 // client reads it without a lock, so the race detector may report that where one is over 100 ms.
 //
 // The protocol allows empty values, and the client cannot write them. Its Get and
-// BatchGet take one for a missing key, so read such keys with Iter. Give IterReverse an
+// BatchGet fail when they meet one, so read such keys with Iter. Give IterReverse an
 // upper bound: without one it fails on a cluster of several ranges.
 package kv
 

@@ -22,7 +22,17 @@ type ForgottenError = sequence.ForgottenError
 // Otherwise it returns zero, and at most one of the transactions that were told so can commit.
 //
 // The key is only locked, so it shows in no scan and no feed. The stores remember it for as long as they keep history.
+//
+// Once can tell that a key was used for another request only if the transaction has already written,
+// and has neither read nor locked a key. It then takes those writes for the request. Otherwise use [Txn.OnceFor].
 func (t *Txn) Once(ctx context.Context, key []byte) (Timestamp, error) {
+	if request := t.writesAsRequest(); request != nil {
+		return t.OnceFor(ctx, key, request)
+	}
+	return t.once(ctx, key)
+}
+
+func (t *Txn) once(ctx context.Context, key []byte) (Timestamp, error) {
 	if err := t.Lock(key); err != nil {
 		return 0, err
 	}

@@ -106,7 +106,7 @@ func (db *DB) batchGet(ctx context.Context, ts Timestamp, keys [][]byte) (map[st
 			return resp, nil
 		}
 	}))
-	entries, err := snapshot.BatchGet(ctx, keys)
+	entries, err := snapshot.BatchGet(takingEmptyValues(ctx), keys)
 	if replyTooLarge(err) && len(keys) > 1 {
 		return db.getInHalves(ctx, ts, keys)
 	}

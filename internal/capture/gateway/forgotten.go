@@ -17,9 +17,8 @@ import (
 
 // A restore or a recovery can part an id from its writes. A repeated request has the same writes as the first, so the history of its keys may still tell.
 
-// once is [kv.Txn.Once] for what is on record. It returns any doubt about that apart.
-func once(ctx context.Context, tx *kv.Txn, key []byte) (first kv.Timestamp, doubt *kv.ForgottenError, err error) {
-	first, err = tx.Once(ctx, key)
+// withDoubt takes a [kv.ForgottenError] out of the result of [kv.Txn.Once].
+func withDoubt(first kv.Timestamp, err error) (kv.Timestamp, *kv.ForgottenError, error) {
 	if doubt, ok := errors.AsType[*kv.ForgottenError](err); ok {
 		return doubt.Commit, doubt, nil
 	}

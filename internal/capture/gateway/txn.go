@@ -26,8 +26,6 @@ const (
 	markerPrefix = "\xff\xffrangefeed/txn/"
 	// A request with an id also locks its marker with one of these suffixes, which tells its outcome.
 	writtenSuffix, failedSuffix = "/written", "/failed"
-	// It locks its marker with requestSuffix too, both alone and followed by its digest. Ids from before digests have neither.
-	requestSuffix = "/request/"
 )
 
 var errAnswered = errors.New("a transaction with this id has committed")
@@ -105,14 +103,15 @@ func (t txn) run(ctx context.Context, db *kv.DB, history *backfill.Client) (kv.T
 	var failure error
 	ts, err := db.Update(ctx, func(tx *kv.Txn) (err error) {
 		if t.marker != nil {
-			if first, doubt, err = once(ctx, tx, t.marker); err != nil {
+			first, doubt, err = withDoubt(tx.OnceFor(ctx, t.marker, t.content()))
+			if reused, ok := errors.AsType[*kv.ReusedError](err); ok {
+				return httpapi.Errorf(http.StatusUnprocessableEntity, "refused",
+					"this id was used at %d for another request, with other conditions or writes, so nothing was written; give each request its own id", reused.Commit)
+			} else if err != nil {
 				return err
 			} else if first != 0 {
 				return t.firstAnswer(ctx, tx, first)
 			} else if err := t.dispel(ctx, history, doubt); err != nil {
-				return err
-			}
-			if err := errors.Join(tx.Lock(t.outcomeMarker(requestSuffix)), tx.Lock(t.requestMarker())); err != nil {
 				return err
 			}
 		}
@@ -137,8 +136,8 @@ func (t txn) run(ctx context.Context, db *kv.DB, history *backfill.Client) (kv.T
 
 func (t txn) outcomeMarker(suffix string) []byte { return slices.Concat(t.marker, []byte(suffix)) }
 
-// requestMarker returns a key that stands for the id with these conditions and writes, in any order and spelling.
-func (t txn) requestMarker() []byte {
+// content describes the conditions and writes, alike for any order and spelling.
+func (t txn) content() []byte {
 	var entries []string
 	for _, c := range t.conditions {
 		entries = append(entries, fmt.Sprintf("if %x %x %t", sha256.Sum256(c.key), sha256.Sum256(c.value), c.absent))
@@ -147,31 +146,16 @@ func (t txn) requestMarker() []byte {
 		entries = append(entries, fmt.Sprintf("write %x %x %t", sha256.Sum256(w.Key), sha256.Sum256(w.Value), w.Delete))
 	}
 	slices.Sort(entries)
-	return fmt.Appendf(t.outcomeMarker(requestSuffix), "%x", sha256.Sum256([]byte(strings.Join(entries, "\n"))))
-}
-
-// checkSame refuses a request that is not the one which committed this id's marker.
-func (t txn) checkSame(ctx context.Context, tx *kv.Txn, first kv.Timestamp) error {
-	if ts, _, err := once(ctx, tx, t.requestMarker()); err != nil || ts == first {
-		return err
-	}
-	if ts, _, err := once(ctx, tx, t.outcomeMarker(requestSuffix)); err != nil || ts != first {
-		return err
-	}
-	return httpapi.Errorf(http.StatusUnprocessableEntity, "refused",
-		"this id was used at %d for another request, with other conditions or writes, so nothing was written; give each request its own id", first)
+	return []byte(strings.Join(entries, "\n"))
 }
 
 // firstAnswer finds the outcome of the request that committed this id's marker. One
 // marker's absence proves nothing, since the horizon may pass that commit at any moment.
 func (t txn) firstAnswer(ctx context.Context, tx *kv.Txn, first kv.Timestamp) error {
-	if err := t.checkSame(ctx, tx, first); err != nil {
-		return err
-	}
-	if ts, _, err := once(ctx, tx, t.outcomeMarker(writtenSuffix)); err != nil || ts == first {
+	if ts, _, err := withDoubt(tx.Once(ctx, t.outcomeMarker(writtenSuffix))); err != nil || ts == first {
 		return cmp.Or(err, errAnswered)
 	}
-	if ts, _, err := once(ctx, tx, t.outcomeMarker(failedSuffix)); err != nil || ts == first {
+	if ts, _, err := withDoubt(tx.Once(ctx, t.outcomeMarker(failedSuffix))); err != nil || ts == first {
 		return cmp.Or(err, conditionFailed("a condition did not hold when this id was first sent"))
 	}
 	return httpapi.Unavailable("this id was used before, and the horizon has just passed its outcome; if you send it again, it counts as new")

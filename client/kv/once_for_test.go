@@ -1,0 +1,56 @@
+package kv_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+func TestOnceConfirmsOnlyTheRequestThatItsKeyWasUsedFor(t *testing.T) {
+	db, _ := startSite(t, cluster.Config{}).connect(t, kv.Sequenced, nil)
+	ctx, errRepeat := t.Context(), errors.New("it is a repeat")
+	type request func(txn *kv.Txn, id, value []byte) (kv.Timestamp, error)
+	withContent := func(txn *kv.Txn, id, value []byte) (kv.Timestamp, error) { return txn.OnceFor(ctx, id, value) }
+	afterWrite := func(txn *kv.Txn, id, value []byte) (kv.Timestamp, error) {
+		succeed(t, txn.Set([]byte("k"), value))
+		return txn.Once(ctx, id)
+	}
+	afterRead := func(txn *kv.Txn, id, value []byte) (kv.Timestamp, error) {
+		_, _, err := txn.Get(ctx, []byte("k"))
+		succeed(t, err)
+		return afterWrite(txn, id, value)
+	}
+	for id, test := range map[string]struct {
+		first, later request
+		tells        bool
+	}{
+		"with content":                          {withContent, withContent, true},
+		strings.Repeat("l", change.MaxKeyBytes): {withContent, withContent, true},
+		"after its writes":                      {afterWrite, afterWrite, true},
+		"after a read":                          {afterRead, afterRead, false},
+		"first without content":                 {afterRead, withContent, false},
+	} {
+		send := func(r request, value string) (first kv.Timestamp, _ error) {
+			ts, err := db.Update(ctx, func(txn *kv.Txn) (err error) {
+				if first, err = r(txn, []byte(id), []byte(value)); first != 0 {
+					return errRepeat
+				}
+				return err
+			})
+			return max(first, ts), err
+		}
+		commit, err := send(test.first, "1")
+		succeed(t, err)
+		if ts, err := send(test.later, "1"); ts != commit || !errors.Is(err, errRepeat) {
+			t.Errorf("%.24s: a repeat of %d got %d, %v", id, commit, ts, err)
+		}
+		ts, err := send(test.later, "2")
+		if reused, ok := errors.AsType[*kv.ReusedError](err); ok != test.tells || ok && reused.Commit != commit || !ok && ts != commit {
+			t.Errorf("%.24s: other content got %d, %v", id, ts, err)
+		}
+	}
+}
