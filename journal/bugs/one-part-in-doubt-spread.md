@@ -4,6 +4,8 @@
 
 **Cause.** New parts shared the sealed part's keys. They committed elsewhere, had to wait here, and made others wait on their own keys.
 
-**Fix.** A key is not shared once a part on it has been in doubt for 100 ms, or waits for such a part. The second condition is inherited at once. With an age alone, each new sharer would have had 100 ms in which to pass it on. The same run now leaves one part in doubt. Blind writes to those keys are refused and tried again, where they used to wait with an unknown outcome.
+**Fix.** A key is stuck once a part on it has been in doubt for 100 ms, or waits for such a part. A part is refused if it would make a further key stuck, or if the range has 256 transactions open. The second condition is inherited at once. With an age alone, each new sharer would have had 100 ms in which to pass it on.
+
+**A wrong guess.** The first rule refused every part on a stuck key. That also stopped writes which spread nothing, and which their other ranges would have acknowledged.
 
 **Test.** `TestAPartInDoubtDoesNotSpread`.

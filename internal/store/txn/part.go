@@ -213,6 +213,9 @@ func (r *Range) lockPart(p *Part, past *records) Outcome {
 			e.add(writeOf(m), len(m.Value)+len(req.PrimaryLock))
 		}
 	}
+	if p.blind && len(inTheWay) == 0 {
+		inTheWay = r.contagious(e.Writes)
+	}
 	switch e.Bytes += len(e.anchors); {
 	case len(inTheWay) == 0:
 		return Outcome{Effects: e}
@@ -226,19 +229,12 @@ func (r *Range) lockPart(p *Part, past *records) Outcome {
 func (r *Range) mayShare(first *lock, start timestamp.TS) bool {
 	sharers := 0
 	for l := first; l != nil; l = l.next {
-		if sharers++; !l.shared || l.holder.Start == start || r.stuck(l.holder) {
+		if sharers++; !l.shared || l.holder.Start == start {
 			return false
 		}
 	}
 	r.Examined += sharers
 	return sharers < maxSharers
-}
-
-// stuck reports whether a part's end waits for a range that does not answer. Nobody may share its keys. A new sharer would
-// commit in its other ranges, could then neither roll back nor end here, and would make its own other keys stuck in turn.
-func (r *Range) stuck(h *Holder) bool {
-	inDoubt := !h.decided && (h.anchor == nil || h.anchor.Sealed())
-	return h.behindStuck || inDoubt && r.Now >= h.since+maxLockWait
 }
 
 // queue is contend for a blind part, which has no conflict to report. Where it may not wait,
