@@ -86,6 +86,8 @@ def ours(control, certs=None):
         if verb == "count":
             return settled(lambda: db.update(lambda txn: count(txn, a.split(b","), b)))
         txn = db.begin()
+        if verb == "within":
+            return within(txn, a, *b.split(b":"))
         if verb == "own":
             txn.put(a, b"own")
             return show(txn.scan(start=a, end=b))
@@ -96,6 +98,13 @@ def ours(control, certs=None):
             locked.append(txn)
             return ""
         return outcome(txn)
+
+    def within(txn: Transaction, own: bytes, read: bytes, keys: bytes, end: bytes) -> str:
+        if own:
+            apply(txn, own)
+        if read == b"get":
+            return show((keys, value) for value in [txn.get(keys)] if value is not None)
+        return show(txn.scan(start=keys, end=end) if read == b"scan" else txn.batch_get(keys.split(b",")).items())
 
     def count(txn: Transaction, counters: list[bytes], more: bytes) -> None:
         values = txn.batch_get(counters)

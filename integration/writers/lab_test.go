@@ -86,9 +86,12 @@ func namesOf(nodes []*cluster.Node) (names []string) {
 
 // A writer takes the verbs of integration/calls_test.go, and these:
 //
-//	write  a is writes, which are committed blind
-//	count  a is counters, which a transaction raises by one until it has no conflict; it also makes the writes of b
-//	begin  a is writes, which wait for the verb finish
+//	write        a is writes, which are committed blind
+//	count        a is counters, which a transaction raises by one until it has no conflict; it also makes the writes of b
+//	begin        a is writes, which wait for the verb finish
+//	within       a is writes, which are never committed, and b is a read that follows them, as "verb:a:b"
+//	interrupted  a commit whose first calls are interrupted, for Java
+//	reconnect    closes the connections, for Python
 //
 // It answers a commit with its timestamp, or with "aborted" and the reason.
 type writer func(verb, a, b string) (string, error)

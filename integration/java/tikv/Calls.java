@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -125,7 +127,9 @@ public final class Calls {
       }));
     }
     Transaction txn = db.begin();
-    if (verb.equals("own")) {
+    if (verb.equals("within")) {
+      return within(txn, a, b.split(":", -1));
+    } else if (verb.equals("own")) {
       txn.put(bytes(a), bytes("own"));
       return show(txn.scan(bytes(a), bytes(b)).entrySet().stream());
     }
@@ -138,12 +142,37 @@ public final class Calls {
         locked = txn;
         return "";
       }
+      case "interrupted" -> {
+        interruptCommits(txn);
+        return outcome(txn);
+      }
       case "race" -> {
         return inThreads(Stream.<Callable<String>>generate(() -> () -> outcome(txn)).limit(4));
       }
       default -> {
         return outcome(txn);
       }
+    }
+  }
+
+  private static String within(Transaction txn, String own, String[] read) {
+    if (!own.isEmpty()) {
+      parse(own, txn::put, txn::delete);
+    }
+    return show(switch (read[0]) {
+      case "get" -> Stream.ofNullable(txn.get(bytes(read[1]))).map(value -> Map.entry(bytes(read[1]), value));
+      case "scan" -> txn.scan(bytes(read[1]), bytes(read[2])).entrySet().stream();
+      default -> txn.batchGet(keys(read[1])).entrySet().stream();
+    });
+  }
+
+  private static void interruptCommits(Transaction txn) throws InterruptedException {
+    for (int tries = 0; tries < 3; tries++) {
+      Thread thread = new Thread(new FutureTask<>(txn::commit));
+      thread.start();
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(10_000_000));
+      thread.interrupt();
+      thread.join();
     }
   }
 
