@@ -247,7 +247,10 @@ func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, h
 	recorded := hold.GetOwner() != 0 && at >= horizon && (!hold.Provisional || at <= r.From)
 	claim := &pb.Claim{Owner: r.owner(), Resumes: !r.hasFrom}
 	if r.snapshot && !r.sink && r.From > 0 {
-		claim.PartialThrough = uint64(r.From - 1) // A checkpoint at From itself is whole.
+		claim.PartialThrough = 1 // Any acknowledgement will do, since a plain snapshot has no partial checkpoints.
+		if r.rolling {
+			claim.PartialThrough = uint64(r.From - 1) // A checkpoint at From itself is whole.
+		}
 		recorded = recorded && hold.PartialThrough >= claim.PartialThrough
 	}
 	if r.consumer == "" || r.headOnly || r.forMerge || recorded {
