@@ -3,8 +3,6 @@ package kv
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -14,12 +12,10 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/pdconn"
 	"github.com/rangefeed/rangefeed/internal/sequence"
-	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
-	firstRetryPause, maxRetryPause = 2 * time.Millisecond, 200 * time.Millisecond
 	// closeGrace is how long Close waits for two-phase commits to release their other keys.
 	closeGrace = 10 * time.Second
 	// restartedText is in a store's refusal of a transaction that was open while the whole cluster restarted.
@@ -47,6 +43,8 @@ type DB struct {
 	stock  *txnkv.Client
 	conn   *pdconn.Conn
 	advice *pdconn.Advice
+	gate   *gate
+	losers losers
 	// tidying counts what two-phase commits still do in the background.
 	tidying sync.WaitGroup
 
@@ -65,7 +63,7 @@ func Connect(ctx context.Context, cfg Config) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DB{stock: stock, conn: conn, advice: conn.Advice(ctx, cfg.Commit)}, nil
+	return &DB{stock: stock, conn: conn, advice: conn.Advice(ctx, cfg.Commit), gate: newGate()}, nil
 }
 
 // TiKV returns TiKV's client on the same connections, as Open does. Its transactions commit in two phases.
@@ -94,7 +92,7 @@ type Write struct {
 // Write commits some writes as one transaction that reads nothing, and so never fails with a conflict.
 // It is the fastest way to commit. Of two writes of one key, the later counts. Its errors are those of Txn.Commit.
 func (db *DB) Write(ctx context.Context, writes ...Write) (Timestamp, error) {
-	return retryConflicts(ctx, func() (Timestamp, error) {
+	return db.retryConflicts(ctx, func() (Timestamp, error) {
 		txn := &Txn{db: db}
 		for _, w := range writes {
 			if err := txn.write(w); err != nil {
@@ -107,13 +105,18 @@ func (db *DB) Write(ctx context.Context, writes ...Write) (Timestamp, error) {
 
 // Update calls do with a new transaction, and commits that unless do fails. After a conflict, or a restart of
 // the whole cluster, it begins again, until ctx ends. So do must have no effect outside the transaction.
+// It waits while the process has more calls than it can work on, and behind others that have lost a conflict on the same key.
 func (db *DB) Update(ctx context.Context, do func(*Txn) error) (Timestamp, error) {
-	return retryConflicts(ctx, func() (Timestamp, error) {
+	first := true
+	return db.retryConflicts(ctx, func() (Timestamp, error) {
 		txn, err := db.Begin(ctx)
 		if err != nil {
 			return 0, err
 		}
-		if err := do(txn); err != nil {
+		if err = do(txn); err == nil && first {
+			first, err = false, db.losers.yield(txn)
+		}
+		if err != nil {
 			return 0, err
 		}
 		return txn.Commit(ctx)
@@ -122,6 +125,10 @@ func (db *DB) Update(ctx context.Context, do func(*Txn) error) (Timestamp, error
 
 // BatchGet returns the present values of those keys that have one, all as of one timestamp.
 func (db *DB) BatchGet(ctx context.Context, keys ...[]byte) (map[string][]byte, error) {
+	if err := db.gate.enter(ctx); err != nil {
+		return nil, err
+	}
+	defer db.gate.leave()
 	ts, err := db.timestamps(ctx, 1)
 	if err != nil {
 		return nil, err
@@ -135,24 +142,6 @@ func IsConflict(err error) bool {
 		return false
 	}
 	return tikverr.IsErrWriteConflict(err) || strings.Contains(err.Error(), restartedText)
-}
-
-func retryConflicts(ctx context.Context, attempt func() (Timestamp, error)) (Timestamp, error) {
-	for tries := 0; ; tries++ {
-		ts, err := attempt()
-		if !IsConflict(err) {
-			return ts, err
-		}
-		if !pause(ctx, tries) {
-			return 0, fmt.Errorf("%w; the last try gave: %w", ctx.Err(), err)
-		}
-	}
-}
-
-// pause waits before another try, the longer the more there have been. It reports false if ctx ends first.
-func pause(ctx context.Context, tries int) bool {
-	limit := min(firstRetryPause<<min(tries, 16), maxRetryPause)
-	return sleep.For(ctx, limit/2+rand.N(limit/2))
 }
 
 // timestamps returns the first of some consecutive timestamps.

@@ -65,14 +65,11 @@ func (l *lookUps) inTurn(ctx context.Context, turns chan struct{}, key []byte, o
 	l.mu.Lock()
 	came := l.count
 	l.mu.Unlock()
-	select {
-	case turns <- struct{}{}:
-		endTurn := sync.OnceFunc(func() { <-turns })
-		defer endTurn()
-		defer time.AfterFunc(maxTurn, endTurn).Stop()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	endTurn, err := takeTurn(ctx, turns, maxTurn)
+	if err != nil {
+		return nil, err
 	}
+	defer endTurn()
 	if found := l.answerSince(came, key); found != nil {
 		return copyOf(found), nil
 	}
