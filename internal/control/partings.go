@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -40,7 +41,9 @@ type absenceWatch struct {
 
 func (w *absenceWatch) record(ctx context.Context) error {
 	var returned, absent []*pb.StoreInfo
-	all, downSince := 0, map[uint64]time.Time{}
+	var all int
+	var down []uint64
+	downSince := map[uint64]time.Time{}
 	for _, store := range w.live.Stores(w.roster.Local()) {
 		if !store.Reachable() {
 			continue
@@ -50,13 +53,15 @@ func (w *absenceWatch) record(ctx context.Context) error {
 		case store.Up && store.Away:
 			returned = append(returned, store.StoreInfo)
 		case !store.Up && !store.CutOff:
+			down = append(down, store.Id)
 			downSince[store.Version] = cmp.Or(w.downSince[store.Version], time.Now())
 			if !store.Away && time.Since(downSince[store.Version]) >= absentAfter {
 				absent = append(absent, store.StoreInfo)
 			}
 		}
 	}
-	if w.downSince = downSince; !roster.MayBeginAbsences(len(downSince), all) {
+	replaced := w.countReplaced(down)
+	if w.downSince = downSince; !roster.MayBeginAbsences(len(down)-replaced, all-replaced) {
 		absent = nil
 	}
 	if len(returned)+len(absent) == 0 {
@@ -73,4 +78,17 @@ func (w *absenceWatch) record(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// countReplaced returns how many of some stores hold no replica, or 0 while control does not know every range.
+// Those have no peers, so they say nothing of how large an outage is.
+func (w *absenceWatch) countReplaced(stores []uint64) (n int) {
+	w.live.Directory(func(d *directory.Directory) {
+		for _, id := range stores {
+			if d.Holes() == 0 && d.Store(id).Replicas() == 0 {
+				n++
+			}
+		}
+	})
+	return n
 }

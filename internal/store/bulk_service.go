@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/store/bulk"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timeline"
@@ -16,7 +17,7 @@ import (
 func (s *store) newBulkServer() *bulk.Server {
 	return bulk.NewServer(bulk.Config{
 		Check: func(t *pb.StreamTarget) error { return t.Check(s.cluster, s.id, s.link.Timeline) },
-		Read:  s.history.Read, Submit: s.Submit, Restoring: s.closedForRestore, Engine: s.disk, Fence: s.cfg.Backups,
+		Read:  s.history.Read, Submit: s.Submit, Restoring: s.closedForRestore, Engine: s.disk, Fence: s.cfg.Backups, Connection: node.Connection,
 		OnLoop: func(f func(*replica.Host) error) error {
 			if err, ran := get(s, func() error { return f(s.host) }); ran {
 				return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A store's data says for itself which cluster and which history it comes from. The link's own
@@ -88,4 +89,27 @@ func (p *process) owner(data string) (uint64, error) {
 		return 0, fmt.Errorf("%s belongs to another cluster (%d, and control serves %d): point --control at that cluster, or use an empty directory", data, cluster, served)
 	}
 	return cluster, nil
+}
+
+// lastStoreFile names the cluster and the store that the node's directory has last served. It lies beside the data, and
+// so outlasts its damage, its retirement and its deletion. Only a drain depends on it.
+const lastStoreFile = "last-store"
+
+func (p *process) noteStore(joined *pb.JoinResponse) {
+	if p.lastStore() == joined.StoreId {
+		return
+	}
+	if err := os.WriteFile(filepath.Join(p.node.Dir, lastStoreFile), fmt.Appendln(nil, joined.ClusterId, joined.StoreId), 0o600); err != nil {
+		p.node.Log.Warn("cannot note this store's id, so damage to its data would end a drain", "error", err)
+	}
+}
+
+// lastStore returns what noteStore has written in this cluster, or 0.
+func (p *process) lastStore() uint64 {
+	var cluster, store uint64
+	noted, _ := os.ReadFile(filepath.Join(p.node.Dir, lastStoreFile)) // Without it, the directory is as good as new.
+	if _, err := fmt.Sscanln(string(noted), &cluster, &store); err != nil || cluster != p.link.ClusterID() {
+		return 0
+	}
+	return store
 }

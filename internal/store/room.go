@@ -5,10 +5,51 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 )
+
+// A store that is being written looks at its disk before it could have used up its ample room at fastestFill bytes a second, but
+// after minRoomInterval at the soonest.
+const fastestFill, minRoomInterval = 4 << 30, 2 * time.Millisecond
+
+func (s *store) checkRoomSoon() {
+	select {
+	case s.checkRoom <- struct{}{}:
+	default:
+	}
+}
+
+// watchRoomForever tells the host which writes to refuse.
+func (s *store) watchRoomForever() {
+	for told := engine.Room(-1); ; {
+		if room := s.disk.Room(); room != told {
+			s.do(func() { s.host.SetRoom(room) })
+			if room > told {
+				s.warnOfRoom(room)
+			}
+			told = room
+		}
+		s.pause(min(max(time.Duration(s.disk.RoomBytes()/(fastestFill/1000))*time.Millisecond, minRoomInterval), reportInterval/2))
+		select {
+		case <-s.checkRoom:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *store) warnOfRoom(room engine.Room) {
+	switch _, free := s.disk.Usage(); room {
+	case engine.Full:
+		s.node.Log.Warn("the disk is nearly full, so this store gives up its leaders, and refuses new values for those that it keeps", "free_bytes", free)
+	case engine.Spent:
+		s.node.Log.Warn("the disk is nearly full, and much of its reserve has gone, so this store refuses deletes too: collect garbage or add stores", "free_bytes", free)
+	default:
+	}
+}
 
 // awaitRoom keeps a store stopped that has filled its disk twice. It would take what its leaders send and end
 // again, each time with less room for its next start. And control replaces only a store that stays down.

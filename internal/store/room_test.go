@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -20,14 +21,14 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
 
-// A gaugedDisk of 100 GiB has as much left as the test says.
+// A gaugedDisk has as much left as the test says, of 100 GiB unless it says otherwise.
 type gaugedDisk struct {
 	vfs.FS
-	free atomic.Uint64
+	free, total atomic.Uint64
 }
 
 func (d *gaugedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: d.free.Load()}, nil
+	return vfs.DiskUsage{TotalBytes: cmp.Or(d.total.Load(), 100<<30), AvailBytes: d.free.Load()}, nil
 }
 
 func must(t *testing.T, err error) {

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"math"
+	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
@@ -28,16 +30,21 @@ type reclaimer struct {
 	pending    []engine.Bounds
 	// wasFull says that everything has been compacted since room was last ample.
 	wasFull bool
+	// installed counts the snapshots as of when the disk was last cramped.
+	installed uint64
 }
 
 func (rc *reclaimer) giveBackSpace(ctx context.Context, now replica.Counts) {
 	room, share := rc.disk.Room(), uint64(garbageShare)
+	if rc.disk.Cramped() { // What earlier snapshots have replaced may be in the way of the next.
+		room, rc.wasFull, rc.installed = engine.Full, rc.wasFull && rc.installed == now.SnapshotsInstalled, now.SnapshotsInstalled
+	}
 	switch room {
 	case engine.Ample:
 		rc.wasFull = false
 	case engine.Short:
 		share = shortGarbageShare
-	case engine.Full:
+	case engine.Full, engine.Spent:
 		share = math.MaxUint64
 		// It takes no values until it has room. Nobody knows where keys were deleted before this start, or were left to later writes.
 		rc.wasFull = rc.wasFull || rc.disk.Compact(ctx)
@@ -50,5 +57,27 @@ func (rc *reclaimer) giveBackSpace(ctx context.Context, now replica.Counts) {
 	}
 	if len(rc.pending) > 0 && rc.disk.CompactWithin(ctx, rc.pending...) {
 		rc.pending = nil
+	}
+}
+
+// deletions are the keys that a pass of sweeps has deleted, and not yet compacted.
+type deletions struct {
+	bytes  uint64
+	bounds []engine.Bounds // One for each kind of key.
+}
+
+func (d *deletions) add(keys [][]byte) {
+	if len(keys) == 0 {
+		return
+	}
+	for _, key := range keys {
+		d.bytes += uint64(len(key))
+	}
+	lower, upper := slices.MinFunc(keys, bytes.Compare), append(bytes.Clone(slices.MaxFunc(keys, bytes.Compare)), 0)
+	// A piece has keys of one kind, and a pass goes through each kind in order.
+	if i := slices.IndexFunc(d.bounds, func(b engine.Bounds) bool { return b.Lower[0] == lower[0] && bytes.Compare(b.Upper, upper) < 0 }); i >= 0 {
+		d.bounds[i].Upper = upper
+	} else {
+		d.bounds = append(d.bounds, engine.Bounds{Lower: lower, Upper: upper})
 	}
 }

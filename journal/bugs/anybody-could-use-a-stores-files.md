@@ -7,8 +7,11 @@
 **Cause.** Every caller is an admin without certificates, and the location came only from the call.
 
 **Fix.** A store with `--insecure` uses only locations within its own `--backups`, at its own `--s3-endpoint`.
-A store that listens only on loopback still trusts every program on its machine, unless it has `--backups`. That part is open.
+A store on loopback without that flag asks the kernel who has opened the caller's socket, and takes locations only from root and its own user. Those have its files and its rights anyway.
+A closed socket is listed as root's, so it does not count.
 
-**Cost.** A cluster with `--insecure` needs the flag before its next backup or restore.
+Requiring `--backups` on loopback too would have broken the manual's first backup. A secret in the store's directory would have needed each command to find those directories.
 
-**Test.** `TestAStoreThatAnybodyCanReachUsesOnlyTheLocationsThatItWasGiven`.
+**Cost.** A cluster with `--insecure` needs the flag before its next backup or restore. So does one on loopback that another user backs up, or that is not on Linux. A proxy counts as the user who runs it.
+
+**Test.** `TestAStoreThatAnybodyCanReachUsesOnlyTheLocationsThatItWasGiven` and `TestOnlyTheStoresOwnUsersChooseItsLocations`.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -36,6 +37,8 @@ type Config struct {
 	// OnLoop runs a function on the store's loop, and returns its error.
 	OnLoop func(func(*replica.Host) error) error
 	Fence  *Fence
+	// Connection returns that of a call.
+	Connection func(context.Context) net.Conn
 	// Engine is only for making stages.
 	Engine engine.Engine
 	// Restoring asks control whether the cluster is being restored.
@@ -58,8 +61,8 @@ func NewServer(cfg Config) *Server {
 	return &Server{cfg: cfg, files: semaphore.NewWeighted(maxFiles), pace: rate.NewLimiter(0, stepBytes)}
 }
 
-func (s *Server) open(location *pb.Location) (*archive.Archive, error) {
-	if err := s.cfg.Fence.check(location); err != nil {
+func (s *Server) open(ctx context.Context, location *pb.Location) (*archive.Archive, error) {
+	if err := s.cfg.Fence.check(s.cfg.Connection(ctx), location); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()

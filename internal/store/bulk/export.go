@@ -41,7 +41,7 @@ func (s *Server) export(ctx context.Context, req *pb.ExportRequest, kind pb.Hist
 	if err := s.cfg.Check(req.Target); err != nil {
 		return nil, err
 	}
-	to, err := s.open(req.Location)
+	to, err := s.open(ctx, req.Location)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,8 @@ const (
 	permitTime = time.Second
 )
 
+var errNoRoom = status.Error(codes.Aborted, "the stores' disks are nearly full: add stores, and run the restore again")
+
 // A permit remembers when the cluster was last known to be under restore.
 type permit struct {
 	mu      sync.Mutex
@@ -121,7 +123,7 @@ func (s *Server) submit(changes []change.Change, as loader) entry {
 		case err != nil:
 			err = status.Error(codes.Unavailable, err.Error())
 		case refusal != nil: // A load has no reply of its own, and is refused like a prewrite for lack of room.
-			err = status.Error(codes.Aborted, "the stores' disks are nearly full: add stores, and run the restore again")
+			err = errNoRoom
 		}
 		e.outcome <- err
 	}}})

@@ -12,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -55,7 +56,7 @@ func (s *Server) LoadRows(ctx context.Context, req *pb.LoadRowsRequest) (*pb.Loa
 
 // scanRows returns a file's first row, and visits its others that lie in sp.
 func (s *Server) scanRows(ctx context.Context, sp span.Span, req *pb.LoadRowsRequest, visit func(change.Record)) (first change.Block, _ error) {
-	from, err := s.open(req.Location)
+	from, err := s.open(ctx, req.Location)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +75,9 @@ func (s *Server) ingest(ctx context.Context, sp span.Span, req *pb.LoadRowsReque
 	defer in.Discard()
 	var refused error
 	resp.FirstRow, err = s.scanRows(ctx, sp, req, func(r change.Record) { refused = cmp.Or(refused, in.Add(r.Change())) })
+	if errors.Is(refused, engine.ErrNoRoom) {
+		return nil, errNoRoom
+	}
 	if err = cmp.Or(err, refused, in.Finish()); err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ type bufferedFile struct {
 func (fs tableFS) createBuffered(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
 	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
-		f = bufferedFile{f, bufio.NewWriterSize(f, tableWriteBytes)}
+		f = bufferedFile{f, bufio.NewWriterSize(f, fs.e.Fitted(tableWriteBytes))}
 	}
 	return f, err
 }

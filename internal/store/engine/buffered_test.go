@@ -17,7 +17,7 @@ func TestWhateverSyncsABufferedFileMakesAllOfItDurable(t *testing.T) {
 			}
 			const blocks, blockBytes = 200, 1001
 			files := vfs.NewCrashableMem()
-			f, err := tableFS{FS: files}.createBuffered("/000001.sst", vfs.WriteCategoryUnspecified)
+			f, err := tableFS{e: &Pebble{}, FS: files}.createBuffered("/000001.sst", vfs.WriteCategoryUnspecified)
 			check(err)
 			check(syncDir(files, "/"))
 			for range blocks {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -177,7 +178,27 @@ func TestTheBallastAndACompactionDoNotCountOnTheSameRoom(t *testing.T) {
 	}
 	close(compacted)
 	check(t, e.Close()) // It waits for the ballast.
-	if free, reserve := e.space(); !errors.Is(err, errNoRoom) || free < reserve/floorShare/2 {
+	if free, reserve := e.space(); !errors.Is(err, errNoRoom) || free < reserve/compactionShare/2 {
 		t.Fatalf("the compaction ended with %v, and %d bytes are free", err, free)
+	}
+}
+
+// Writers that go through the keys side by side leave a level 0 that is shallow, and can only be compacted as a whole.
+func TestAChainOfTablesInLevel0DoesNotOutgrowTheReserve(t *testing.T) {
+	t.Parallel()
+	e := open(t, newSmallDisk(vfs.NewMem(), 160<<20))
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 400)
+	for i := range 100 {
+		link := 2*i%100 + i/50 // The odd ones join the even ones.
+		for row := range 300 {
+			_, _ = random.Read(value)
+			check(t, e.db.Set(binary.BigEndian.AppendUint32([]byte{MetaPrefix}, uint32(link*290+row)), value, pebble.NoSync))
+		}
+		check(t, e.db.Flush())
+	}
+	for deadline := time.Now().Add(time.Minute); e.db.Metrics().Levels[0].TablesSize > int64(e.reserve/2); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("level 0 has %d bytes, and the reserve %d", e.db.Metrics().Levels[0].TablesSize, e.reserve)
+		}
 	}
 }

@@ -33,7 +33,7 @@ type Peer struct {
 
 	debt
 	out      outbox
-	full     bool // Its disk, as of its latest frame.
+	fullness support.Fullness // Its disk, as of its latest frame.
 	echoes   echoTimer
 	silences recentMax
 }
@@ -45,8 +45,7 @@ type Self struct {
 	Synced uint64
 	// LastRange is the highest id of any range that the store has, or has had.
 	LastRange uint64
-	// Full says that the disk has only its reserve left.
-	Full bool
+	Fullness  support.Fullness
 	// Returns counts this store's absences that control has ended.
 	Returns uint64
 }
@@ -158,21 +157,21 @@ func (s *Set) Receive(header *support.Header) (*Peer, support.News) {
 	p.out.due = p.out.due || news.Reply
 	if !news.Ignore && !news.Behind {
 		s.clock.Observe(header.HighestFence)
-		p.Fence, p.full = header.Probe.Fence, header.Full
+		p.Fence, p.fullness = header.Probe.Fence, header.Fullness
 	}
 	return p, news
 }
 
-// HasRoom reports whether a quorum of a range's voters is alive and has room for values. A follower cannot
+// HasRoom reports whether a quorum of a range's voters is alive and less full than limit. A follower cannot
 // refuse what its leader sends, so without this a leader with a larger disk would fill a quorum for good.
-func (s *Set) HasRoom(desc *pb.Range) bool {
-	return desc.HasQuorum(func(id uint64) bool { return s.Local(id) || s.Alive(id) && !s.Of(id).full })
+func (s *Set) HasRoom(desc *pb.Range, limit support.Fullness) bool {
+	return desc.HasQuorum(func(id uint64) bool { return s.Local(id) || s.Alive(id) && s.Of(id).fullness < limit })
 }
 
 // Full reports whether the disk of a replica's store, which may be this one, has only its reserve left.
 func (s *Set) Full(replica uint64) bool {
 	if s.Local(replica) {
-		return s.Self.Full
+		return s.Self.Fullness >= support.Full
 	}
-	return s.Of(replica).full
+	return s.Of(replica).fullness >= support.Full
 }

@@ -44,7 +44,7 @@ func (s *Set) Flush() {
 
 func (s *Set) sendFrame(p *Peer, endOfTurn bool) {
 	header := support.Header{
-		From: s.Self.Process, Synced: s.Self.Synced, LastRange: s.Self.LastRange, Full: s.Self.Full, Returns: s.Self.Returns,
+		From: s.Self.Process, Synced: s.Self.Synced, LastRange: s.Self.LastRange, Fullness: s.Self.Fullness, Returns: s.Self.Returns,
 		HighestFence: s.clock.HighestFence, Probe: s.Probe, Urgent: p.out.urgent,
 	}
 	if p.Stamp(&header, s.clock.Now); header.Regrant != 0 {

@@ -31,6 +31,9 @@ type Answer struct {
 	AppliedTerm            uint64
 	// Acked, from a leader, is the last entry that the asker has acknowledged to it.
 	Acked logstore.Position
+	// Version and Start are those of the peer's descriptor. Version is zero if it has none, or does not say.
+	Version uint64
+	Start   string
 }
 
 // Answer returns the answer of a peer that knows nothing of the range.
@@ -57,6 +60,9 @@ func ReadQuery(m *peers.Message) (Query, error) {
 func (a Answer) Message() *peers.Message {
 	body := wire.AppendUints(nil, a.Incarnation, wire.Flag(a.Destroyed), a.Term, a.LogEnd.Term, a.LogEnd.Index, a.AppliedTerm, a.Acked.Term, a.Acked.Index)
 	body = appendVoters(appendVoters(body, a.Members), a.ProposedJoint)
+	if a.Version != 0 {
+		body = wire.AppendBytes(wire.AppendUints(body, a.Version), []byte(a.Start))
+	}
 	return &peers.Message{Kind: peers.KindRejoinAnswer, Range: a.Range, To: a.To, From: a.From, Context: body}
 }
 
@@ -67,6 +73,11 @@ func ReadAnswer(m *peers.Message) (Answer, error) {
 		Range: m.Range, To: m.To, From: m.From,
 		Incarnation: in.Uint(), Destroyed: in.Flag(), Term: in.Uint(), LogEnd: readPosition(&in), AppliedTerm: in.Uint(), Acked: readPosition(&in),
 		Members: readVoters(&in), ProposedJoint: readVoters(&in),
+	}
+	if in.More() {
+		if a.Version = in.Uint(); a.Version != 0 {
+			a.Start = string(in.Bytes())
+		}
 	}
 	return a, in.Err()
 }

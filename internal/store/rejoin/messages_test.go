@@ -44,3 +44,10 @@ func FuzzAnAnswerIsRefusedOrEncodesBackToItself(f *testing.F) {
 		ProposedJoint: &pb.Range{ConfVersion: 12, Voters: []uint64{1, 2, 3, 4}, Incoming: []uint64{4}, Outgoing: []uint64{1}},
 	}, ReadAnswer)
 }
+
+func TestAnAnswerMayPlaceItsRange(t *testing.T) {
+	want := Answer{Range: 1, Version: 2, Start: "k"}
+	if got, err := ReadAnswer(want.Message()); err != nil || got != want {
+		t.Fatalf("%+v came back as %+v: %v", want, got, err)
+	}
+}

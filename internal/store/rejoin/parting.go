@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -44,4 +45,29 @@ func (s *State) MarkCaughtUp(incarnation uint64, applied logstore.Position) bool
 	}
 	s.CaughtUpIn = incarnation
 	return true
+}
+
+// A mark is the CaughtUpIn of a replica that was on the disk when this process began.
+type mark struct {
+	desc       *pb.Range
+	caughtUpIn uint64
+}
+
+// Found must be told of each replica that the disk has at the start, in the order of their keys.
+func (t *Tracker) Found(desc *pb.Range, s *State) {
+	if len(t.cfg.Partings) > 0 {
+		t.marks = append(t.marks, mark{desc, s.CaughtUpIn})
+	}
+}
+
+// inheritMark is AfterSplit for an empty replica, whose split a snapshot may skip. A range that begins
+// among the keys of a marked replica, and has a later version, did not exist when that replica was marked.
+func (t *Tracker) inheritMark(r Replica, a Answer) {
+	after := sort.Search(len(t.marks), func(i int) bool { return string(t.marks[i].desc.Start) > a.Start })
+	if r.Desc != nil || after == 0 {
+		return
+	}
+	if m := t.marks[after-1]; m.desc.Id != r.Range && m.desc.Version < a.Version && m.desc.Span().Contains([]byte(a.Start)) {
+		r.State.CaughtUpIn = max(r.State.CaughtUpIn, m.caughtUpIn)
+	}
 }

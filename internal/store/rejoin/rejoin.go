@@ -65,6 +65,7 @@ type Tracker struct {
 	stores map[uint64]*storeState
 	kept   map[[2]uint64]State // Of empty replicas that have left memory, by range and id.
 	starts starts
+	marks  []mark
 	// tookPart says that some replica has rejoined.
 	tookPart bool
 }
@@ -170,6 +171,7 @@ func (t *Tracker) Hear(r Replica, a Answer) (oldDisk bool) {
 		return true
 	}
 	r.LearnMembers(a.Members)
+	t.inheritMark(r, a)
 	l := s.noteLog(a.From, a.LogEnd)
 	l.proposedJoint, l.lastTerm, s.appliedTerm = a.ProposedJoint, a.LogEnd.Term, max(s.appliedTerm, a.AppliedTerm)
 	if !s.Rejoined {

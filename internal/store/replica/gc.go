@@ -108,6 +108,15 @@ func (s *Sweep) Run() (err error) {
 	return err
 }
 
+// Pause lets go of the engine between two pieces, so that a compaction can drop what has been deleted. Only [Host.ResumeSweep] may follow.
+func (s *Sweep) Pause() { s.view.Close() }
+
+// ResumeSweep lets a sweep that has paused run again.
+func (h *Host) ResumeSweep(s *Sweep) { s.view = h.storage.disk.View() }
+
+// Garbage returns the keys that the last Run has found.
+func (s *Sweep) Garbage() [][]byte { return s.found.Garbage }
+
 // Measured reports whether the last Run has measured the range.
 func (s *Sweep) Measured() bool { return s.measure }
 

@@ -143,7 +143,7 @@ func FuzzASnapshotsHeaderIsRefusedOrTakenOrTripsAnAssertion(f *testing.F) {
 		c := busyRig(t)
 		defer mayAssert(t)
 		if n := c.nodes[3]; n.host.CheckSnapshot(&header) == nil {
-			_ = n.host.InstallSnapshot(NewIncoming(n.disk, &header))
+			_ = n.host.InstallSnapshot(NewIncoming(n.disk.NewStage(SnapshotBounds(&header)...), &header))
 		}
 		c.runDeceived()
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -111,7 +112,7 @@ func TestNotAllAreReadyToIngestWhileAReplicaIsAwayFullOrEmpty(t *testing.T) {
 	t.Parallel()
 	for name, upset := range map[string]func(*rig){
 		"away":  func(c *rig) { c.isolate(3) },
-		"full":  func(c *rig) { c.nodes[3].host.SetFull(true) },
+		"full":  func(c *rig) { c.nodes[3].host.SetRoom(engine.Full) },
 		"empty": func(c *rig) { c.withheld = 1; c.begin("row", addLearner(4)) },
 	} {
 		c := newRig(t, 4)

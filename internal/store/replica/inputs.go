@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -50,8 +51,23 @@ func (h *Host) Suspect(store uint64) {
 // Synced says that the wait given to Env.Sync has returned.
 func (h *Host) Synced() { h.storage.finishSync(h.driver.release) }
 
-// SetFull says whether the store's disk has only its reserve left. Its peers hear of that in every frame.
-func (h *Host) SetFull(full bool) { h.peers.Self.Full = full }
+// SetRoom says how much room the store's disk has. Its peers hear of that in every frame.
+func (h *Host) SetRoom(room engine.Room) {
+	h.scheduler.room = room
+	if !h.speaks(version.Recorded) {
+		room = min(room, engine.Full)
+	}
+	h.peers.Self.Fullness = fullnessOf(room)
+}
+
+// SaveAll empties the journal now. The host does so by itself only after entries, and not after sweeps or snapshots.
+func (h *Host) SaveAll() {
+	h.driver.drain()
+	h.storage.saveAll()
+}
+
+// LockedBytes is about what the commits of all the store's locks would write.
+func (h *Host) LockedBytes() int { return h.scheduler.quota.Held.Bytes }
 
 // Snapshots.
 

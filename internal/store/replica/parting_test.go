@@ -295,3 +295,55 @@ func TestASnapshotFromAPartedPeerIsRefused(t *testing.T) {
 		t.Error("store 2 took it")
 	}
 }
+
+// The parent's snapshot skips the split, so the new range begins as an empty replica.
+func TestARangeThatIsBornDuringAPlannedStopNeedsNoDeadPeer(t *testing.T) {
+	c := newPartingRig(t, 3)
+	c.nodes[2].stopCleanly()
+	c.nodes[1].host.limits.LogBytes = 1
+	c.split("m")
+	c.split("t")
+	for range 10 {
+		c.put("a")
+	}
+	c.run(3 * saveInterval)
+	c.nodes[3].losePower(0)
+	c.run(3 * time.Second)
+	c.nodes[2].start()
+	for _, key := range []string{"a", "n", "z"} {
+		c.put(key)
+	}
+	if splits := c.nodes[2].host.Stats().Splits; splits > 0 {
+		t.Errorf("store 2 has applied %d splits itself", splits)
+	}
+}
+
+// Store 2's old disk has a marked parent, from before a split and a commit that store 3 has missed.
+func TestARangeThatAnOldDiskHasForgottenInheritsNoExcuse(t *testing.T) {
+	c := newPartingRig(t, 4)
+	c.split("t")
+	c.lead("z", 3)
+	c.move("z", 1, 4)
+	c.lead("a", 1)
+	c.run(2 * saveInterval)
+	old := c.nodes[2].disk.Crash(0)
+	c.sever(2, 3)
+	c.sever(2, 4)
+	c.split("k")
+	c.run(time.Second)
+	c.isolate(3)
+	commit := c.put("k")
+	c.nodes[1].losePower(0)
+	c.nodes[2].setBack(old)
+	c.heal()
+	if c.callAway(1, 2); len(c.roster.Partings) != 1 {
+		t.Fatalf("control has %v", c.roster.Partings)
+	}
+	c.nodes[2].restart()
+	c.neverAnswersWithout("k", commit)
+	for _, r := range c.nodes[2].host.replicas.byID {
+		if r.desc == nil && r.rejoin.Rejoined {
+			t.Errorf("range %d has rejoined without the only store that has its commit", r.rangeID)
+		}
+	}
+}

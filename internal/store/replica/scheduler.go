@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/admission"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/latch"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
 	"github.com/rangefeed/rangefeed/internal/store/parts"
@@ -45,6 +46,7 @@ type scheduler struct {
 	wokenAt    timestamp.TS // The highest fence when those who wait for a higher one were last woken.
 	sequenced  timestamp.TS // What the parts' Sequenced was then.
 	ahead      ahead
+	room       engine.Room // Of this store's disk.
 	// hotKeys paces the prewrites that lose, and idleKeys other requests that get nowhere.
 	hotKeys, idleKeys admission.HotKeys
 	crowding          float64 // The part of their prewrites that the limit on open transactions costs most writers.
@@ -98,13 +100,18 @@ func (sch *scheduler) refuse(req *Request) {
 		}
 	}
 	sch.counts.RefusedQueued++
+	sch.refuseFor(req, errQueueFull)
+}
+
+// refuseFor answers a request that frees no lock, and has had no effect.
+func (sch *scheduler) refuseFor(req *Request, why error) {
 	switch {
 	case req.Command.Kind == txn.Locks:
-		sch.refuseLocks(req, txn.BeginAgain(errQueueFull))
-	case req.Command.Rollback: // It frees no lock. After ServerIsBusy it would come again for minutes.
-		req.Done(&kvrpcpb.BatchRollbackResponse{Error: &kvrpcpb.KeyError{Retryable: errQueueFull.Error()}}, nil)
+		sch.refuseLocks(req, txn.BeginAgain(why))
+	case req.Command.Rollback: // After ServerIsBusy it would come again for minutes.
+		req.Done(&kvrpcpb.BatchRollbackResponse{Error: &kvrpcpb.KeyError{Retryable: why.Error()}}, nil)
 	default:
-		req.Done(nil, errQueueFull)
+		req.Done(nil, why)
 	}
 }
 
@@ -160,10 +167,8 @@ func (sch *scheduler) run(req *Request) {
 		req.Done(nil, sch.staleError(r, req.Version))
 	case sch.unavailable(r):
 		sch.park(r, &r.parked, req, &NotLeaderError{Range: r.rangeID})
-	case req.Command.Puts && sch.peers.Self.Full: // Deletes pass, since they are the way to more room.
-		sch.refuseLocks(req, txn.BeginAgain(errDiskFull))
-	case req.Command.Puts && !sch.peers.HasRoom(r.desc):
-		sch.refuseLocks(req, txn.BeginAgain(errQuorumFull))
+	case (req.Command.Kind == txn.Locks || req.Command.Puts) && sch.lackOfRoom(r, &req.Command) != nil:
+		sch.refuseLocks(req, txn.BeginAgain(sch.lackOfRoom(r, &req.Command)))
 	case req.Command.Kind == txn.Locks && sch.copies.refusesLocks(r):
 		sch.counts.RefusedQueued++
 		sch.refuseLocks(req, txn.BeginAgain(errCopying))
@@ -321,6 +326,8 @@ func (sch *scheduler) evaluate(r *replica, req *Request) {
 		sch.awaitLock(req, out.Wait, view.Impatient)
 	case out.Effects != nil && l.uncopied:
 		sch.refuseUncopied(req, out.Effects)
+	case out.Effects != nil && req.Command.Bars && !out.Effects.Releases() && sch.lackOfRoom(r, &req.Command) != nil:
+		sch.refuseFor(req, sch.lackOfRoom(r, &req.Command))
 	case out.Effects != nil:
 		sch.proposeEffects(r, req, out)
 	case !out.Certain && !sch.confirmed(r, req):

@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAStageFailsBeforeItFillsTheDisk(t *testing.T) {
+	t.Parallel()
+	disk := newSmallDisk(vfs.NewMem(), 20<<20)
+	e := open(t, disk)
+	for _, stage := range []Stage{e.NewStage(Prefixed(LockPrefix)), e.NewAddition(Prefixed(LockPrefix))} {
+		var err error
+		for i, value := uint32(0), make([]byte, 10_000); err == nil; i++ {
+			_, _ = rand.Read(value) // It never fails.
+			err = stage.Set(binary.BigEndian.AppendUint32([]byte{LockPrefix}, i), value)
+		}
+		if stage.Discard(); !errors.Is(err, ErrNoRoom) || !e.Cramped() || stagedBytes(disk, "data") > 0 {
+			t.Fatalf("the stage ended with %v, and left %d bytes", err, stagedBytes(disk, "data"))
+		}
+	}
+}
+
+func TestStagesDoNotCountOnTheSameRoom(t *testing.T) {
+	t.Parallel()
+	e := open(t, newSmallDisk(vfs.NewMem(), 100<<20))
+	claim := func(size uint64) (Stage, error) { return e.ClaimStage(t.Context(), size, Prefixed(LockPrefix)) }
+	first, err := claim(50 << 20)
+	check(t, err)
+	small, err := claim(10 << 20)
+	check(t, err)
+	if _, err := claim(50 << 20); !errors.Is(err, ErrRoomClaimed) {
+		t.Fatalf("110 MiB are staged in 100: %v", err)
+	}
+	first.Discard()
+	small.Discard()
+	alone, err := claim(1 << 30) // It may compress well.
+	check(t, err)
+	alone.Discard()
+}
+
+func TestStagedFilesDoNotKeepAStoreFromStarting(t *testing.T) {
+	t.Parallel()
+	disk := newSmallDisk(vfs.NewMem(), 10<<20)
+	check(t, disk.MkdirAll("data/"+stageDirName, 0o755))
+	f, err := disk.Create("data/"+stageDirName+"/left", vfs.WriteCategoryUnspecified)
+	check(t, err)
+	_, err = f.Write(make([]byte, 8<<20))
+	if check(t, errors.Join(err, f.Close())); Exhausted(disk, "data") {
+		t.Error("the store waits for room that its start would free")
+	}
+}
+
+func TestNobodyCountsOnTheRoomThatAFlushWillTake(t *testing.T) {
+	t.Parallel()
+	disk := newSmallDisk(vfs.NewMem(), 160<<20)
+	e, err := OpenPebble(PebbleConfig{
+		Dir: "data", FS: disk, Log: slog.Default(), Fatal: func(err error) { panic(err) },
+		Sizes: Sizes{MemTableBytes: 32 << 20, LogFileBytes: 4 << 20},
+	})
+	check(t, err)
+	for i := range 10 { // Memtables begin small, and double.
+		writeRows(e, i*rowsPerWrite)
+		check(t, e.DB().Flush())
+	}
+	for i := range 50 {
+		writeRows(e, i*rowsPerWrite)
+	}
+	before := disk.used("data")
+	disk.size.Store(before + 12<<20)
+	if free, _ := e.unclaimed(); free > 8<<20 {
+		t.Errorf("with 12 MiB free and 5 MB to be flushed, the ballast would count on %d bytes", free)
+	}
+	check(t, e.Close())
+}
+
+func TestAFullDiskGetsBackTheRoomOfAFewDeletedValues(t *testing.T) {
+	t.Parallel()
+	const rows, valueBytes = 3000, 4000
+	disk := newSmallDisk(vfs.NewMem(), 160<<20)
+	e := open(t, disk)
+	value := make([]byte, valueBytes)
+	for row := range rows {
+		_, _ = rand.Read(value) // It never fails.
+		if e.Set(rowKey(row), value); row%50 == 49 {
+			e.Sync()()
+		}
+	}
+	for row := 0; row < rows; row += 10 {
+		e.Delete(rowKey(row))
+	}
+	e.Sync()()
+	e.Compact(t.Context())
+	disk.size.Store(disk.used("data") + 14<<20)
+	for deadline := time.Now().Add(2 * time.Minute); e.TableBytes() > rows*valueBytes*94/100; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("a tenth of %d bytes was deleted, and %d are left", rows*valueBytes, e.TableBytes())
+		}
+	}
+}
