@@ -56,16 +56,12 @@ func (s *server) postRestore(decide func(context.Context) error) func(http.Respo
 
 // noteCopiedStart records that control may have old disks, so that its counts of the stores' writes vouch for nothing.
 func (s *server) noteCopiedStart(ctx context.Context) error {
-	// A loss must reach up to the present, so there must be an oracle that believes the clocks.
-	if err := s.oracle.Doubt(); err != nil {
-		return httpapi.Conflict("%v. Then run this again", err)
-	}
-	now, err := s.oracle.NextForNode(ctx, 1)
-	if err != nil || s.quorum.CheckCopies() == nil {
+	if err := s.quorum.Sync(ctx); err != nil || s.quorum.CheckCopies() == nil {
 		return err
 	}
+	_, mark := s.oracle.Bounds()
 	return s.roster.Update(ctx, func(r *pb.RosterRecord) error {
-		r.CopiedStart = &pb.CopiedStart{Ts: uint64(now)}
+		r.CopiedStart = &pb.CopiedStart{Ts: uint64(mark)}
 		return nil
 	})
 }
@@ -103,6 +99,13 @@ func (s *server) declareLossOfCopies(ctx context.Context, store uint64) error {
 
 // restoreCopied makes the copies a cluster of their own, whose parent is the one that they were copied from.
 func (s *server) restoreCopied(ctx context.Context) error {
+	// The loss must reach up to the present, so there must be an oracle that believes the clocks.
+	if err := s.oracle.Doubt(); err != nil {
+		return httpapi.Conflict("%v. Then run this again", err)
+	}
+	if _, err := s.oracle.NextForNode(ctx, 1); err != nil {
+		return err
+	}
 	waiting := s.quorum.CheckCopies() != nil
 	if err := s.quorum.Sync(ctx); err != nil {
 		return err
