@@ -47,7 +47,7 @@ func (c *Cluster) Promote(ctx context.Context, o PromoteOptions) (*Promoted, err
 	}
 	lost := &pb.Period{}
 	if err == nil && s.record.Unfinished() && !s.record.Standby.Lossless {
-		if err = s.completeSealed(ctx); err == nil {
+		if err = s.completeSealed(ctx, o.Offline); err == nil {
 			lost, err = s.completeIDs(ctx, o.Offline)
 		}
 	}
@@ -144,12 +144,25 @@ func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin) error {
 	})
 }
 
-// completeSealed loads and proves what some command had begun to load when a promotion was forced.
-func (s *standby) completeSealed(ctx context.Context) error {
+// completeSealed loads and proves what some command had begun to load when a promotion was forced. If the rest
+// of that cannot be read, it goes back to the last whole checkpoint, since the standby may be the only copy that is left.
+func (s *standby) completeSealed(ctx context.Context, offline bool) error {
 	if at := timestamp.TS(s.record.At); s.reached() < at {
-		if err := s.loadRest(ctx, at); s.reached() < at {
-			return errors.Join(fmt.Errorf("the standby holds only some of the changes from %s to %s, and cannot serve until it has read the rest from %s",
-				archive.Moment(s.reached()), archive.Moment(at), s.from), err)
+		err := s.load(ctx, at, false)
+		if !offline && err != nil {
+			err = s.loadRest(ctx, at)
+		}
+		if err != nil && !errors.As(err, new(logObstacle)) {
+			return err
+		} else if s.reached() < at {
+			if err := s.cutBack(ctx, err); err != nil {
+				return err
+			}
+		}
+	}
+	if s.record.Standby.CutBack {
+		if err := s.unload(ctx); err != nil {
+			return err
 		}
 	}
 	s.log.Info("counting the last changes again")

@@ -36,6 +36,12 @@ func (s backupService) UpdateStandby(ctx context.Context, req *pb.RestoreRecord)
 		}
 		return nil
 	})
+	if r := resp.Record; err == nil && r.Unfinished() && r.Standby.CutBack {
+		// Another command may still be sending what is to be unloaded.
+		if current, lineage := s.timeline(), s.oracle.Lineage(); lineage.GetFilling() && lineage.GetFillUntil() != r.At {
+			err = unavailable(s.oracle.Declare(ctx, oracle.Break{Timeline: current, FillUntil: timestamp.TS(r.At)}))
+		}
+	}
 	return resp, err
 }
 

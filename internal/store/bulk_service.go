@@ -18,6 +18,7 @@ func (s *store) newBulkServer() *bulk.Server {
 	return bulk.NewServer(bulk.Config{
 		Check: func(t *pb.StreamTarget) error { return t.Check(s.cluster, s.id, s.link.Timeline) },
 		Read:  s.history.Read, Submit: s.Submit, Restoring: s.closedForRestore, Engine: s.disk, Fence: s.cfg.Backups, Connection: node.Connection,
+		FillUntil: func() timestamp.TS { return timestamp.TS(s.Lineage().GetFillUntil()) },
 		OnLoop: func(f func(*replica.Host) error) error {
 			if err, ran := get(s, func() error { return f(s.host) }); ran {
 				return err
@@ -72,4 +73,8 @@ func (b bulkService) ExportIDs(ctx context.Context, req *pb.ExportRequest) (*pb.
 
 func (b bulkService) LoadIDs(ctx context.Context, req *pb.LoadRequest) (*pb.LoadResponse, error) {
 	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.LoadResponse, error) { return s.bulk.LoadIDs(ctx, req) })
+}
+
+func (b bulkService) Unload(ctx context.Context, req *pb.LoadRequest) (*pb.LoadResponse, error) {
+	return serve(ctx, b.process, func(ctx context.Context, s *store) (*pb.LoadResponse, error) { return s.bulk.Unload(ctx, req) })
 }

@@ -56,6 +56,7 @@ func (l Lineage) Descend(parent *pb.Ancestor, id uint64) Lineage {
 	ancestors := append(slices.Clip(l.GetAncestors()), parent)
 	next := l.clone()
 	next.ClusterId, next.Ancestors, next.Filling = id, ancestors[max(len(ancestors)-maxAncestors, 0):], false
+	next.FillUntil = 0
 	return next
 }
 
@@ -70,6 +71,13 @@ func (l Lineage) Lose(loss *pb.Loss, horizon timestamp.TS) Lineage {
 func (l Lineage) Fill() Lineage {
 	next := l.clone()
 	next.Filling = true
+	return next
+}
+
+// CutBack returns the lineage of a cluster that is filled only up to ts.
+func (l Lineage) CutBack(ts timestamp.TS) Lineage {
+	next := l.clone()
+	next.FillUntil = uint64(ts)
 	return next
 }
 

@@ -180,7 +180,7 @@ type LoadRequest struct {
 	End    []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// A block in key order.
 	Changes []byte `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
-	// For LoadIDs: the timestamp of the backup.
+	// For LoadIDs and Unload: the timestamp of the backup.
 	Backup        uint64 `protobuf:"varint,7,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1356,14 +1356,15 @@ const file_backup_proto_rawDesc = "" +
 	"\x14FinishRestoreRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12/\n" +
-	"\blost_ids\x18\x03 \x01(\v2\x14.rangefeed.v1.PeriodR\alostIds2\x9b\x03\n" +
+	"\blost_ids\x18\x03 \x01(\v2\x14.rangefeed.v1.PeriodR\alostIds2\xdc\x03\n" +
 	"\x04Bulk\x12@\n" +
 	"\x06Export\x12\x1b.rangefeed.v1.ExportRequest\x1a\x19.rangefeed.v1.ArchiveRows\x12=\n" +
 	"\x04Load\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse\x12I\n" +
 	"\bLoadRows\x12\x1d.rangefeed.v1.LoadRowsRequest\x1a\x1e.rangefeed.v1.LoadRowsResponse\x12@\n" +
 	"\x05Count\x12\x1a.rangefeed.v1.CountRequest\x1a\x1b.rangefeed.v1.CountResponse\x12C\n" +
 	"\tExportIDs\x12\x1b.rangefeed.v1.ExportRequest\x1a\x19.rangefeed.v1.ArchiveRows\x12@\n" +
-	"\aLoadIDs\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse2\xa0\x05\n" +
+	"\aLoadIDs\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse\x12?\n" +
+	"\x06Unload\x12\x19.rangefeed.v1.LoadRequest\x1a\x1a.rangefeed.v1.LoadResponse2\xa0\x05\n" +
 	"\aBackups\x12C\n" +
 	"\x06Survey\x12\x1b.rangefeed.v1.SurveyRequest\x1a\x1c.rangefeed.v1.SurveyResponse\x12F\n" +
 	"\aProtect\x12\x1c.rangefeed.v1.ProtectRequest\x1a\x1d.rangefeed.v1.ProtectResponse\x12H\n" +
@@ -1448,32 +1449,34 @@ var file_backup_proto_depIdxs = []int32{
 	7,  // 26: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
 	1,  // 27: rangefeed.v1.Bulk.ExportIDs:input_type -> rangefeed.v1.ExportRequest
 	2,  // 28: rangefeed.v1.Bulk.LoadIDs:input_type -> rangefeed.v1.LoadRequest
-	13, // 29: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
-	15, // 30: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
-	17, // 31: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
-	17, // 32: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
-	18, // 33: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
-	17, // 34: rangefeed.v1.Backups.UpdateStandby:input_type -> rangefeed.v1.RestoreRecord
-	12, // 35: rangefeed.v1.Backups.Demote:input_type -> rangefeed.v1.DemoteRequest
-	12, // 36: rangefeed.v1.Backups.UndoDemotion:input_type -> rangefeed.v1.DemoteRequest
-	9,  // 37: rangefeed.v1.Backups.GiveUpIDs:input_type -> rangefeed.v1.GiveUpIDsRequest
-	21, // 38: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 39: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
-	6,  // 40: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
-	8,  // 41: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
-	21, // 42: rangefeed.v1.Bulk.ExportIDs:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 43: rangefeed.v1.Bulk.LoadIDs:output_type -> rangefeed.v1.LoadResponse
-	14, // 44: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
-	16, // 45: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
-	17, // 46: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
-	17, // 47: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
-	17, // 48: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
-	11, // 49: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
-	24, // 50: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
-	24, // 51: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
-	10, // 52: rangefeed.v1.Backups.GiveUpIDs:output_type -> rangefeed.v1.GiveUpIDsResponse
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
+	2,  // 29: rangefeed.v1.Bulk.Unload:input_type -> rangefeed.v1.LoadRequest
+	13, // 30: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
+	15, // 31: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
+	17, // 32: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
+	17, // 33: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
+	18, // 34: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
+	17, // 35: rangefeed.v1.Backups.UpdateStandby:input_type -> rangefeed.v1.RestoreRecord
+	12, // 36: rangefeed.v1.Backups.Demote:input_type -> rangefeed.v1.DemoteRequest
+	12, // 37: rangefeed.v1.Backups.UndoDemotion:input_type -> rangefeed.v1.DemoteRequest
+	9,  // 38: rangefeed.v1.Backups.GiveUpIDs:input_type -> rangefeed.v1.GiveUpIDsRequest
+	21, // 39: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 40: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
+	6,  // 41: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
+	8,  // 42: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
+	21, // 43: rangefeed.v1.Bulk.ExportIDs:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 44: rangefeed.v1.Bulk.LoadIDs:output_type -> rangefeed.v1.LoadResponse
+	3,  // 45: rangefeed.v1.Bulk.Unload:output_type -> rangefeed.v1.LoadResponse
+	14, // 46: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
+	16, // 47: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
+	17, // 48: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
+	17, // 49: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
+	17, // 50: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
+	11, // 51: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
+	24, // 52: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
+	24, // 53: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
+	10, // 54: rangefeed.v1.Backups.GiveUpIDs:output_type -> rangefeed.v1.GiveUpIDsResponse
+	39, // [39:55] is the sub-list for method output_type
+	23, // [23:39] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name

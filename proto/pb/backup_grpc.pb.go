@@ -28,6 +28,7 @@ const (
 	Bulk_Count_FullMethodName     = "/rangefeed.v1.Bulk/Count"
 	Bulk_ExportIDs_FullMethodName = "/rangefeed.v1.Bulk/ExportIDs"
 	Bulk_LoadIDs_FullMethodName   = "/rangefeed.v1.Bulk/LoadIDs"
+	Bulk_Unload_FullMethodName    = "/rangefeed.v1.Bulk/Unload"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -50,6 +51,8 @@ type BulkClient interface {
 	ExportIDs(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (*ArchiveRows, error)
 	// LoadIDs is Load for those ids.
 	LoadIDs(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
+	// Unload removes the changes and ids above the lineage's fill_until, and takes no changes. It needs cluster version 3.
+	Unload(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 }
 
 type bulkClient struct {
@@ -120,6 +123,16 @@ func (c *bulkClient) LoadIDs(ctx context.Context, in *LoadRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *bulkClient) Unload(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LoadResponse)
+	err := c.cc.Invoke(ctx, Bulk_Unload_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -140,6 +153,8 @@ type BulkServer interface {
 	ExportIDs(context.Context, *ExportRequest) (*ArchiveRows, error)
 	// LoadIDs is Load for those ids.
 	LoadIDs(context.Context, *LoadRequest) (*LoadResponse, error)
+	// Unload removes the changes and ids above the lineage's fill_until, and takes no changes. It needs cluster version 3.
+	Unload(context.Context, *LoadRequest) (*LoadResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -167,6 +182,9 @@ func (UnimplementedBulkServer) ExportIDs(context.Context, *ExportRequest) (*Arch
 }
 func (UnimplementedBulkServer) LoadIDs(context.Context, *LoadRequest) (*LoadResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method LoadIDs not implemented")
+}
+func (UnimplementedBulkServer) Unload(context.Context, *LoadRequest) (*LoadResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Unload not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -297,6 +315,24 @@ func _Bulk_LoadIDs_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_Unload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LoadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).Unload(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_Unload_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).Unload(ctx, req.(*LoadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -327,6 +363,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LoadIDs",
 			Handler:    _Bulk_LoadIDs_Handler,
+		},
+		{
+			MethodName: "Unload",
+			Handler:    _Bulk_Unload_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

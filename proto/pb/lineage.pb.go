@@ -41,8 +41,10 @@ type Lineage struct {
 	// Control may lack what sinks have reported up to this timestamp, to this cluster or to an ancestor.
 	SinksUnknownUntil uint64     `protobuf:"varint,20,opt,name=sinks_unknown_until,json=sinksUnknownUntil,proto3" json:"sinks_unknown_until,omitempty"`
 	Forgotten         *Forgotten `protobuf:"bytes,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// While filling, unless it is 0: the stores load nothing above this, and may be told to unload it.
+	FillUntil     uint64 `protobuf:"varint,31,opt,name=fill_until,json=fillUntil,proto3" json:"fill_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -129,6 +131,13 @@ func (x *Lineage) GetForgotten() *Forgotten {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *Lineage) GetFillUntil() uint64 {
+	if x != nil {
+		return x.FillUntil
+	}
+	return 0
 }
 
 // Forgotten is what the stores cannot tell of past transactions, although those lie above the horizon.
@@ -485,7 +494,7 @@ var File_lineage_proto protoreflect.FileDescriptor
 
 const file_lineage_proto_rawDesc = "" +
 	"\n" +
-	"\rlineage.proto\x12\frangefeed.v1\"\xe0\x02\n" +
+	"\rlineage.proto\x12\frangefeed.v1\"\xff\x02\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x124\n" +
@@ -496,7 +505,9 @@ const file_lineage_proto_rawDesc = "" +
 	"writtenOff\x122\n" +
 	"\bdemotion\x18\x06 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\x12.\n" +
 	"\x13sinks_unknown_until\x18\x14 \x01(\x04R\x11sinksUnknownUntil\x125\n" +
-	"\tforgotten\x18\x1e \x01(\v2\x17.rangefeed.v1.ForgottenR\tforgotten\"\xa0\x01\n" +
+	"\tforgotten\x18\x1e \x01(\v2\x17.rangefeed.v1.ForgottenR\tforgotten\x12\x1d\n" +
+	"\n" +
+	"fill_until\x18\x1f \x01(\x04R\tfillUntil\"\xa0\x01\n" +
 	"\tForgotten\x12%\n" +
 	"\x0eoutcomes_until\x18\x01 \x01(\x04R\routcomesUntil\x12&\n" +
 	"\x03ids\x18\x02 \x01(\v2\x14.rangefeed.v1.PeriodR\x03ids\x12!\n" +

@@ -103,7 +103,9 @@ type StandbyRecord struct {
 	Sealed   bool `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Lossless bool `protobuf:"varint,9,opt,name=lossless,proto3" json:"lossless,omitempty"`
 	// Absent until some have been looked for.
-	Ids           *LoadedIDs `protobuf:"bytes,10,opt,name=ids,proto3" json:"ids,omitempty"`
+	Ids *LoadedIDs `protobuf:"bytes,10,opt,name=ids,proto3" json:"ids,omitempty"`
+	// The promotion has lowered at, since it could not read the rest of a load. The stores may then hold versions above it, until they are unloaded.
+	CutBack       bool `protobuf:"varint,11,opt,name=cut_back,json=cutBack,proto3" json:"cut_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *StandbyRecord) GetIds() *LoadedIDs {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *StandbyRecord) GetCutBack() bool {
+	if x != nil {
+		return x.CutBack
+	}
+	return false
 }
 
 // LoadedIDs says which transactions' ids are on any disks that control admits.
@@ -539,7 +548,7 @@ var File_standby_proto protoreflect.FileDescriptor
 
 const file_standby_proto_rawDesc = "" +
 	"\n" +
-	"\rstandby.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\"\xf4\x02\n" +
+	"\rstandby.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\"\x8f\x03\n" +
 	"\rStandbyRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1f\n" +
@@ -552,7 +561,8 @@ const file_standby_proto_rawDesc = "" +
 	"\x06sealed\x18\b \x01(\bR\x06sealed\x12\x1a\n" +
 	"\blossless\x18\t \x01(\bR\blossless\x12)\n" +
 	"\x03ids\x18\n" +
-	" \x01(\v2\x17.rangefeed.v1.LoadedIDsR\x03ids\"g\n" +
+	" \x01(\v2\x17.rangefeed.v1.LoadedIDsR\x03ids\x12\x19\n" +
+	"\bcut_back\x18\v \x01(\bR\acutBack\"g\n" +
 	"\tLoadedIDs\x12\x1a\n" +
 	"\bsearched\x18\x01 \x01(\x04R\bsearched\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12(\n" +

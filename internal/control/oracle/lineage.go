@@ -35,6 +35,8 @@ type Break struct {
 	GiveUpIDs bool
 	// Fill closes the stores to clients, until a later break gives the cluster a parent.
 	Fill bool
+	// FillUntil, if set, keeps the stores from loading anything later.
+	FillUntil timestamp.TS
 	// OfRanges says that the loss is of some ranges only, and WriteOff lists the stores that are given up for good.
 	OfRanges bool
 	WriteOff []uint64
@@ -80,6 +82,9 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 		end = timestamp.TS(r.Mark)
 		if b.Fill {
 			lineage = lineage.Fill()
+		}
+		if b.FillUntil != 0 && lineage.GetFilling() {
+			lineage = lineage.CutBack(b.FillUntil)
 		}
 		if b.Demote != nil || b.Resume {
 			// A capture node that has yet to hear of the demotion hands out no checkpoint above the ceiling.

@@ -20,6 +20,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/archive"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	Connection func(context.Context) net.Conn
 	// Engine is only for making stages.
 	Engine engine.Engine
+	// FillUntil returns that of the store's lineage.
+	FillUntil func() timestamp.TS
 	// Restoring asks control whether the cluster is being restored.
 	Restoring func(context.Context) (bool, error)
 }

@@ -81,7 +81,7 @@ func (s *Server) load(ctx context.Context, sp span.Span, rest change.Block, as l
 		if len(rest) > 0 && len(inFlight) < entriesInFlight {
 			var changes []change.Change
 			if changes, rest = cutEntry(sp, rest); len(changes) > 0 {
-				inFlight = append(inFlight, s.submit(changes, as))
+				inFlight = append(inFlight, s.submit(s.unlessCutBack(as(changes))))
 			}
 			continue
 		}
@@ -114,14 +114,16 @@ func cutEntry(sp span.Span, block change.Block) (changes []change.Change, rest c
 	return changes, block
 }
 
-func (s *Server) submit(changes []change.Change, as loader) entry {
-	e := entry{changes[0].Key, make(chan error, 1)}
-	s.cfg.Submit([]*replica.Request{{Command: as(changes), Done: func(refusal any, err error) {
+func (s *Server) submit(c txn.Command) entry {
+	e := entry{c.Keys[0], make(chan error, 1)}
+	s.cfg.Submit([]*replica.Request{{Command: c, Done: func(refusal any, err error) {
 		switch tooOld, _ := refusal.(*timestamp.TooOldError); {
 		case tooOld != nil:
 			err = tooOldError(tooOld)
 		case err != nil:
 			err = status.Error(codes.Unavailable, err.Error())
+		case refusal == cutBack{}:
+			err = status.Error(codes.Aborted, "the standby is being promoted without these changes")
 		case refusal != nil: // A load has no reply of its own, and is refused like a prewrite for lack of room.
 			err = errNoRoom
 		}

@@ -32,3 +32,9 @@ func (w *Writer) Stage(s engine.Stage, v Version) (int, error) {
 	w.buf = v.appendKey(w.buf[:0])
 	return len(w.buf) + len(v.Value), s.Set(w.buf, v.Value)
 }
+
+// Remove undoes Write, for a restored version that nobody has read. It is the one exception to the rule that versions are facts.
+func (w *Writer) Remove(e engine.Engine, v Version) {
+	w.buf = v.appendKey(w.buf[:0])
+	e.Delete(w.buf)
+}

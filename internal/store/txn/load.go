@@ -47,14 +47,30 @@ func loadAs(kind mvcc.Kind, changes []change.Change, backup timestamp.TS) Comman
 	}}
 }
 
-// Loads reports whether the effects are those of [LoadChanges].
-func (e *Effects) Loads() bool { return e.op == opLoad }
+// Unload returns the command that removes some loaded versions, which are in key order. The
+// horizon must be below them, and nothing may load them again. Backup is as for [LoadTouches].
+func Unload(versions []mvcc.Version, backup timestamp.TS) Command {
+	e := &Effects{op: opUnload, ts: backup}
+	for _, v := range versions {
+		e.add(Write{Key: v.Key, kind: v.Kind}, 0)
+		e.loadedAt = append(e.loadedAt, v.TS)
+	}
+	keys := [][]byte{versions[0].Key, versions[len(versions)-1].Key}
+	return Command{Kind: Continues, Keys: keys, Bytes: e.Bytes, Eval: func(*Range) Outcome { return Outcome{Effects: e} }}
+}
+
+// Loads reports whether the effects are those of a load, or undo one.
+func (e *Effects) Loads() bool { return e.op == opLoad || e.op == opUnload }
 
 func (a *Applier) load(t *Table, e *Effects) {
 	for i, w := range e.Writes {
 		v := mvcc.Restored(w.Key, e.loadedAt[i], w.kind, w.value)
 		if w.kind == mvcc.Touch {
 			v = mvcc.RestoredTouch(w.Key, e.loadedAt[i], e.ts)
+		}
+		if e.op == opUnload {
+			a.writer.Remove(a.Engine, v)
+			continue
 		}
 		a.write(t, v)
 		t.LastLoaded = max(t.LastLoaded, v.TS)
