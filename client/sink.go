@@ -80,6 +80,8 @@ type SinkReport struct {
 	Place uint32
 	// Load is set while a snapshot is being copied.
 	Load *SinkLoad
+	// LoadBegan is the timestamp of the rolling snapshot that the destination is amid, or zero. Nil leaves the last that was reported.
+	LoadBegan *Timestamp
 }
 
 // A SinkLoad says how far a sink's snapshot has come. See [Pace].
@@ -124,7 +126,7 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
 		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
 		Length: r.Length, Owned: (*uint64)(r.Owned),
-		Place: r.Place,
+		Place: r.Place, LoadBegan: (*uint64)(r.LoadBegan),
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
 		consumer := &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()}

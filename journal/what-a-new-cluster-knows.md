@@ -10,7 +10,7 @@ A new cluster took an empty record for proof that nothing had happened. Now a fa
 
 | Option | Why not |
 |---|---|
-| The sinks' record in each backup | It is stale by the time of a restore, so it could only refuse more, and vouch for nothing |
+| The sinks' record in each backup | It is stale by the time of a restore, so it could only refuse more, and vouch for nothing. The lengths were [added later](bugs/a-new-cluster-accepted-set-back-topics.md), for just that |
 | Refusing a webhook after a restore | The only way forward is a new name and a whole snapshot. A new stream loses nothing, and repeats changes only if the outbox was set back too |
 | Ids in the log | They are in no feed. It was [built later](ids-after-a-disaster.md) |
 | Each id at its own timestamp | A promoted cluster's horizon is at its backup, and hides earlier commits. Those ids are put just above it, and keep their true time in place of their start |

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
@@ -52,6 +54,21 @@ func (s *site) report(r client.SinkReport) {
 	must(s.t, s.feed.ReportSink(s.t.Context(), r))
 }
 
+// wantPassedOn sends a demoted cluster a report that its successor would not know of.
+func (s *site) wantPassedOn(r client.SinkReport) {
+	feed, err := client.New(client.Config{Addresses: s.CaptureAddrs(), GiveUpAfter: time.Nanosecond})
+	must(s.t, err)
+	defer feed.Close()
+	r.State, r.Destination, r.Process = client.SinkRunning, r.Name, "late"
+	await(s.t, "the refusal of a late report", func() bool {
+		err := feed.ReportSink(s.t.Context(), r)
+		if err == nil {
+			s.t.Fatalf("the demoted cluster has taken a report of sink %q", r.Name)
+		}
+		return strings.Contains(err.Error(), "has passed on its record")
+	})
+}
+
 func aDiscard(s *site) func(*site, bool) {
 	owned, discarded := s.now(), s.now()
 	s.report(client.SinkReport{Name: "billing", Discarded: &discarded})
@@ -60,6 +77,8 @@ func aDiscard(s *site) func(*site, bool) {
 		if !lossless {
 			next.ask(client.SinkReport{Name: "billing", Owned: &owned, Discarded: &discarded}, client.SinkDiscardsLost)
 			discarded = next.now()
+		} else {
+			s.wantPassedOn(client.SinkReport{Name: "billing", Discarded: new(s.now())})
 		}
 		next.ask(client.SinkReport{Name: "billing", Owned: &owned, Discarded: &discarded}, "")
 	}
@@ -70,6 +89,11 @@ func aLogsLength(s *site) func(*site, bool) {
 	s.report(client.SinkReport{Name: "hook", Length: new(uint64(9))})
 	return func(next *site, lossless bool) {
 		next.ask(client.SinkReport{Name: "hook", Owned: &owned, Length: new(uint64(8))}, client.SinkRecordsLost)
+		next.ask(client.SinkReport{Name: "hook", Length: new(uint64(8))}, client.SinkRecordsLost)
+		next.ask(client.SinkReport{Name: "hook", Length: new(uint64(9))}, "")
+		if lossless {
+			s.wantPassedOn(client.SinkReport{Name: "hook", Length: new(uint64(10))})
+		}
 		if !lossless {
 			owned = next.now()
 		}

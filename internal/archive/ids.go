@@ -54,3 +54,15 @@ func (c Contents) ids() (all []*IDs) {
 	slices.SortStableFunc(all, func(a, b *IDs) int { return cmp.Compare(a.From, b.From) })
 	return all
 }
+
+// lengths returns the sinks' lengths of the latest segment above some timestamp that has any, or nil.
+func (c Contents) lengths(above timestamp.TS) (latest *pb.SinkLengths) {
+	for _, l := range c.Logs {
+		for _, s := range l.segments[0] {
+			if s.Lengths != nil && timestamp.TS(s.Until) > above {
+				latest, above = s.Lengths, timestamp.TS(s.Until)
+			}
+		}
+	}
+	return latest
+}

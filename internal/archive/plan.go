@@ -171,6 +171,7 @@ func (a *Archive) Plan(ctx context.Context, backup, until timestamp.TS) (*Plan, 
 	}
 	p.Parent = proto.CloneOf(p.Manifest.Origin)
 	p.Parent.Timelines = TimelinesUpTo(p.Parent, c.timelines(), p.At)
+	p.Parent.Lengths = cmp.Or(c.lengths(base.TS), p.Parent.Lengths)
 	if p.Spans, err = a.Spans(ctx, p.Manifest); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ type Stretch struct {
 	Timelines []*pb.LogTimeline
 	// IDs are those of the stretch's segments, by their start. They may begin before it, and end after it.
 	IDs []*IDs
+	// Lengths are the latest that its segments have of the sinks, or nil.
+	Lengths *pb.SinkLengths
 	// Obstacle may say of an empty stretch why the log cannot be followed, although it seems to go on.
 	Obstacle error
 }
@@ -81,6 +83,7 @@ func (t *Tail) Next(ctx context.Context, until timestamp.TS) (Stretch, error) {
 	}
 	if s.Until, s.Files = c.cover(t.reached, until); s.Until > s.From {
 		t.reached, s.Timelines, s.IDs = s.Until, c.timelines(), c.ids()
+		s.Lengths = c.lengths(s.From)
 	} else if s.Until < until {
 		s.Obstacle = t.obstacle(c)
 	}

@@ -43,7 +43,30 @@ func checkCarried(demotion *pb.ArchiveOrigin, own *pb.SurveyResponse) error {
 				"run `rangefeed demote --undo`, let the consumer catch up or delete it, and demote again", archive.Moment(timestamp.TS(horizon)), h.Name)
 		}
 	}
+	if name := loadFromBefore(own.Restore.GetParent().GetTs(), demotion); name != "" {
+		return fmt.Errorf("consumer %q is amid a snapshot from before this standby's backup: "+
+			"run `rangefeed demote --undo`, let the consumer finish or delete it, and demote again", name)
+	}
 	return nil
+}
+
+// loadFromBefore names a consumer or a sink that is amid a rolling snapshot which a cluster from that backup could not complete, or returns "".
+func loadFromBefore(backup uint64, origin *pb.ArchiveOrigin) string {
+	for _, h := range consumersOf(origin) {
+		var began uint64
+		if h.LacksRows() {
+			began = h.SnapshotBegan
+		}
+		for _, e := range origin.Carried.GetSinks() {
+			if e.Report.Name == h.Name {
+				began = e.Report.GetLoadBegan()
+			}
+		}
+		if began != 0 && began < backup && origin.Carried.GetHorizon() <= h.HeldFrom() {
+			return h.Name
+		}
+	}
+	return ""
 }
 
 // takeCarried loads what a demotion has carried. It reports false if a forced promotion must do without that.

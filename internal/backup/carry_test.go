@@ -27,3 +27,19 @@ func TestAPromotionWithNoLossIsRefusedIfAnythingStaysBehind(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASwitchoverWaitsForALoadFromBeforeTheStandbysBackup(t *testing.T) {
+	for began, refused := range map[uint64]bool{0: false, 19: true, 20: false} {
+		hold := &pb.Hold{Name: "load", Ts: 25, Expires: 99}
+		for _, origin := range []*pb.ArchiveOrigin{
+			{Ts: 30, Consumers: []*pb.Hold{{Name: "load", Ts: 25, Expires: 99, PartialThrough: 25, SnapshotBegan: began}}, Carried: &pb.ArchiveCarried{}},
+			{Ts: 30, Consumers: []*pb.Hold{hold}, Carried: &pb.ArchiveCarried{Sinks: []*pb.SinkEntry{{Report: &pb.SinkReport{Name: "load", LoadBegan: &began}}}}},
+		} {
+			demote := checkStandby(&pb.ArchiveStandby{Backup: 20, Horizon: 20, Reached: 30}, 30, &pb.SurveyResponse{Origin: origin})
+			promote := checkCarried(origin, &pb.SurveyResponse{Carries: true, Restore: &pb.RestoreRecord{Parent: &pb.ArchiveOrigin{Ts: 20}}})
+			if (demote != nil) != refused || (promote != nil) != refused {
+				t.Errorf("with a load from %d, a demotion gets %v, and a promotion %v", began, demote, promote)
+			}
+		}
+	}
+}

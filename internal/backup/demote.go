@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -16,6 +18,9 @@ import (
 
 // maxDemotionLag is how far a standby may trail when a demotion begins. Nothing commits while it loads that much.
 const maxDemotionLag = time.Minute
+
+// sinkPatience is how long a demotion waits for sinks. One that is further behind goes on in the promoted cluster.
+const sinkPatience = 5 * time.Second
 
 // Demoted describes a cluster that commits nothing.
 type Demoted struct {
@@ -80,7 +85,7 @@ func (c *Cluster) awaitStandby(ctx context.Context, to *archive.Archive) error {
 		} else if len(notes) == 0 {
 			return refusal{fmt.Errorf("no standby follows %s: start one with `rangefeed standby`, or give --force to stop all commits without one", to)}
 		}
-		now, err := c.survey(ctx)
+		now, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{Carried: true})
 		if err != nil {
 			return err
 		}
@@ -109,7 +114,27 @@ func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse)
 				archive.Moment(timestamp.TS(note.Horizon)), h.Name)
 		}
 	}
+	if name := loadFromBefore(note.Backup, now.Origin); name != "" {
+		return fmt.Errorf("has a backup from after consumer %q began its snapshot, and could not go on with that: let it finish, or remove it with `rangefeed consumer delete`", name)
+	}
 	return nil
+}
+
+// awaitSinks gives the sinks that are running a moment to commit the end of the history, since they can commit nothing here once their record is passed on.
+func (c *Cluster) awaitSinks(ctx context.Context, final timestamp.TS) error {
+	for began := time.Now(); ; {
+		now, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{Carried: true})
+		if err != nil {
+			return err
+		}
+		behind := func(e *pb.SinkEntry) bool {
+			return e.Report.State == pb.SinkRunning && e.Report.Length != nil &&
+				slices.ContainsFunc(now.Origin.Consumers, func(h *pb.Hold) bool { return h.Name == e.Report.Name && h.Ts < uint64(final) })
+		}
+		if !slices.ContainsFunc(now.Origin.Carried.GetSinks(), behind) || time.Since(began) > sinkPatience || !sleep.For(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
 }
 
 func (c *Cluster) beginDemotion(ctx context.Context, to *archive.Archive) (*pb.Demotion, error) {
@@ -130,13 +155,16 @@ func (c *Cluster) completeDemotion(ctx context.Context, to *archive.Archive, fin
 	if err != nil {
 		return err
 	}
+	if err := c.awaitSinks(ctx, final); err != nil {
+		return err
+	}
 	c.log.Info("waiting for the log to reach the end of the history")
 	return c.useLocation(ctx, func() error {
 		last, err := to.Tail(c.id(), final-1).Next(ctx, final)
 		if err != nil {
 			return err
 		}
-		now, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{Carried: true})
+		now, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{Carried: true, PassOn: last.Until >= final})
 		switch {
 		case err != nil:
 			return err

@@ -95,7 +95,7 @@ func (s *standby) loadStretch(ctx context.Context, stretch archive.Stretch, befo
 		if at := r.Standby.Reached.Ts; at < uint64(stretch.From) {
 			return errors.New("another command has found that the stores lack some changes: run this one again")
 		} else if at < end.Ts {
-			r.Standby.Reached, r.Standby.Obstacle = end, ""
+			r.Standby.Reached, r.Standby.Obstacle, r.Parent.Lengths = end, "", cmp.Or(stretch.Lengths, r.Parent.Lengths)
 		}
 		return reserve(r)
 	}

@@ -135,7 +135,7 @@ func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin) error {
 		r.Standby.Sealed, r.Standby.Lossless = true, demotion.GetTs() == r.At
 		known := r.Parent
 		if r.Standby.Lossless {
-			known = demotion
+			known, r.Parent.Lengths = demotion, demotion.Lengths
 			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks()}
 		}
 		r.Parent.Timelines, r.Parent.Consumers = archive.TimelinesUpTo(known, r.Standby.Timelines, timestamp.TS(r.At)), known.Consumers

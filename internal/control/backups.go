@@ -51,6 +51,12 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 	}
 	resp.Origin.Lineage = s.oracle.Lineage().Heritage(0, timestamp.Max)
 	resp.Carries = s.node.Version.Active() >= version.Recorded
+	if final := resp.Lineage.GetDemotion().GetFinal(); req.PassOn && final != 0 {
+		if err := s.sinks.Update(ctx, func(r *pb.SinksRecord) error { r.PassedOn = final; return nil }); err != nil {
+			return nil, unavailable(err)
+		}
+	}
+	resp.Origin.Lengths = sinks.Lengths(s.sinks.Local())
 	if req.Carried {
 		reports, err := s.sinks.Get(ctx)
 		if err != nil {

@@ -152,7 +152,7 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	if err := s.sinks.Update(ctx, func(own *pb.SinksRecord) error { sinks.Inherit(own, r.Parent.Carried.GetSinks(), now); return nil }); err != nil {
+	if err := s.sinks.Update(ctx, func(own *pb.SinksRecord) error { sinks.Inherit(own, r.Parent, now); return nil }); err != nil {
 		return nil, unavailable(err)
 	}
 	s.node.Log.Info("the restore is complete", "parent", r.Parent.Cluster, "at", r.At)

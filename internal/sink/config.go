@@ -56,6 +56,8 @@ type Config struct {
 	DiscardsRepeated *client.Timestamp
 	// DiscardRows has, as KEY@TS, those of them that were rows of snapshots. In a table that the destination has lost, each covers its key's earlier versions too.
 	DiscardRows []string
+	// TopicsChecked is the user's word that no reader has had records from before this time which a destination with Needs.Appends has lost.
+	TopicsChecked *client.Timestamp
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // May be nil.

@@ -130,7 +130,7 @@ func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, ackno
 	if err := r.losses.checkLength(ctx, w, p); err != nil {
 		return p, err
 	}
-	if p, err = r.losses.renumberIfUnknown(ctx, p); err != nil {
+	if p, err = r.losses.checkKnown(ctx, p); err != nil {
 		return p, err
 	}
 	if p, err = r.loads.noteLostRanges(ctx, p); err != nil {

@@ -3,7 +3,6 @@ package sink
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -178,7 +177,7 @@ func (d *discards) checkDiscardsKept(ctx context.Context, w Writer, p Progress) 
 		own := d.reporter.current()
 		question.Place, question.Intervals, question.SetBack = own.Place, own.Intervals, holds
 		_ = d.source.ReportSink(ctx, question)
-		if lost := d.unacceptedLoss(ctx, p); lost != nil { // That explains the rest, and has an exit code of its own.
+		if lost := d.source.unacceptedLoss(ctx, p, d.cfg.Until); lost != nil { // That explains the rest, and has an exit code of its own.
 			return 0, lost
 		}
 		return 0, fmt.Errorf("%w, and could bill what was given up; nothing has been changed: give --discard KEY@TS for each version that was discarded since the backup, "+
@@ -186,17 +185,6 @@ func (d *discards) checkDiscardsKept(ctx context.Context, w Writer, p Progress) 
 			"an earlier release's log does not mark its rows, so for that see \"Restoring\" in docs/sinks/postgres.md", err)
 	}
 	return *question.Discarded, ctx.Err()
-}
-
-// unacceptedLoss returns the cluster's refusal of p's changes, if that is for a declared loss.
-func (d *discards) unacceptedLoss(ctx context.Context, p Progress) error {
-	trial, err := d.source.read(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: d.cfg.Until, Keys: d.cfg.Keys})
-	if errors.As(err, new(*client.DataLostError)) {
-		return err
-	} else if err == nil {
-		trial.Close()
-	}
-	return nil
 }
 
 // maxGivenUpBytes bounds what an instance remembers of its own discards.

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,16 +86,30 @@ func (g *lossGuard) checkLength(ctx context.Context, w Writer, p Progress) error
 	return g.lostTogether("the cluster knows of a later commit")
 }
 
-// renumberIfUnknown follows checkLength. If the cluster cannot know which numbers the destination has used, it has that use none of them again.
-func (g *lossGuard) renumberIfUnknown(ctx context.Context, p Progress) (Progress, error) {
-	if !g.needs.Numbered || g.owner.claimed {
+// checkKnown follows checkLength, which a cluster that has been restored or recovered can pass without knowing of the last commits.
+// A destination that numbers its events then uses none of the numbers again. For any other, only the user can tell.
+func (g *lossGuard) checkKnown(ctx context.Context, p Progress) (Progress, error) {
+	if !g.needs.Appends || g.owner.claimed || !g.needs.Numbered && len(p.Since) == 0 {
 		return p, nil
 	}
 	question := questionOf(g.cfg.Consumer(), p)
 	question.Length, question.Owned = new(uint64(math.MaxUint64)), p.owned()
-	if hasCode(g.source.ReportSink(ctx, question), client.SinkRecordsLost) {
+	unknown := g.source.ReportSink(ctx, question)
+	if checked := g.cfg.TopicsChecked; checked != nil && hasCode(unknown, client.SinkRecordsLost) {
+		if now, err := g.source.Now(ctx); err != nil || *checked > now {
+			return p, Fatal(cmp.Or(err, fmt.Errorf("--topics-checked %s lies in the future", *checked)))
+		}
+		question.Owned = checked
+		unknown = g.source.ReportSink(ctx, question)
+	}
+	switch {
+	case !hasCode(unknown, client.SinkRecordsLost):
+	case g.needs.Numbered:
 		g.cfg.Log.Warn("beginning a new stream, since the cluster has been restored or recovered and does not know which numbers the last one has used")
 		p.Renumbered++
+	default:
+		return p, Fatal(errors.Join(g.source.unacceptedLoss(ctx, p, g.cfg.Until), fmt.Errorf("%w; nothing has been changed: if the brokers were restored too, or lost records, "+
+			"their readers could get changes twice, so stop those and start them afresh later; in either case, give --topics-checked with that timestamp", unknown)))
 	}
 	return p, ctx.Err()
 }

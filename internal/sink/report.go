@@ -101,7 +101,7 @@ func (r *reporter) noteProgress(p Progress, siblings []client.SinkReport) {
 	}
 	r.report.Destination, r.report.DeadLetters = p.Destination, new(uint64(len(p.Letters)))
 	r.report.Formerly, r.report.Started, r.report.Discarded = p.Formerly, p.OwnerStarted, &p.Discarded
-	r.report.Siblings = siblings
+	r.report.Siblings, r.report.LoadBegan = siblings, &cmp.Or(p.LoadPlace, &LoadPlace{}).TS
 }
 
 func (r *reporter) notePlace(place string) {

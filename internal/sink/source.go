@@ -113,6 +113,17 @@ func (s *source) checkPosition(ctx context.Context, checkpoint client.Timestamp,
 // afterEveryKey is longer than any key that a store takes.
 var afterEveryKey = bytes.Repeat([]byte{0xff}, 4<<10+1)
 
+// unacceptedLoss returns the cluster's refusal of p's changes, if that is for a declared loss.
+func (s *source) unacceptedLoss(ctx context.Context, p Progress, until *client.Timestamp) error {
+	trial, err := s.read(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: until, Keys: s.keys})
+	if errors.As(err, new(*client.DataLostError)) {
+		return err
+	} else if err == nil {
+		trial.Close()
+	}
+	return nil
+}
+
 // historyWithEvidence returns a history of ts that includes a sum of the latest changes of all the sink's keys. The
 // history of a feed's start has no such sum, so a cluster that has lost the moments before it would still accept it. A
 // snapshot's history has one, even if the snapshot has no rows. Known is a history of ts to check first, or "".

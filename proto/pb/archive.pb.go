@@ -366,7 +366,9 @@ type ArchiveOrigin struct {
 	// What a descendant inherits of the cluster's lineage.
 	Lineage *Lineage `protobuf:"bytes,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Only a demotion has this, from cluster version 3 on.
-	Carried       *ArchiveCarried `protobuf:"bytes,6,opt,name=carried,proto3" json:"carried,omitempty"`
+	Carried *ArchiveCarried `protobuf:"bytes,6,opt,name=carried,proto3" json:"carried,omitempty"`
+	// A descendant refuses a destination that is shorter.
+	Lengths       *SinkLengths `protobuf:"bytes,20,opt,name=lengths,proto3" json:"lengths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *ArchiveOrigin) GetLineage() *Lineage {
 func (x *ArchiveOrigin) GetCarried() *ArchiveCarried {
 	if x != nil {
 		return x.Carried
+	}
+	return nil
+}
+
+func (x *ArchiveOrigin) GetLengths() *SinkLengths {
+	if x != nil {
+		return x.Lengths
 	}
 	return nil
 }
@@ -726,7 +735,9 @@ type ArchiveSegment struct {
 	// segment's, and end at until, unless the stores could not be asked: then they cover no time.
 	Ids *ArchiveIDs `protobuf:"bytes,20,opt,name=ids,proto3" json:"ids,omitempty"`
 	// The cluster's timelines up to that of the history. Only a process's first segment in a timeline has them.
-	Timelines     []*TimelineStart `protobuf:"bytes,30,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	Timelines []*TimelineStart `protobuf:"bytes,30,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	// These come with the ids, and are from after until.
+	Lengths       *SinkLengths `protobuf:"bytes,21,opt,name=lengths,proto3" json:"lengths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +842,13 @@ func (x *ArchiveSegment) GetTimelines() []*TimelineStart {
 	return nil
 }
 
+func (x *ArchiveSegment) GetLengths() *SinkLengths {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
 // ArchiveChanges is a run of a segment's changes. It may begin and end inside a transaction.
 type ArchiveChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -906,7 +924,8 @@ var File_archive_proto protoreflect.FileDescriptor
 const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"\rarchive.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\n" +
-	"feed.proto\x1a\rlineage.proto\x1a\fquorum.proto\"(\n" +
+	"feed.proto\x1a\rlineage.proto\x1a\fquorum.proto\x1a\n" +
+	"sink.proto\"(\n" +
 	"\fArchiveOwner\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\"%\n" +
 	"\vArchiveData\x12\x16\n" +
@@ -927,14 +946,15 @@ const file_archive_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
 	"\x03sum\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\"?\n" +
 	"\fArchiveIndex\x12/\n" +
-	"\x05spans\x18\x01 \x03(\v2\x19.rangefeed.v1.ArchiveRowsR\x05spans\"\x8a\x02\n" +
+	"\x05spans\x18\x01 \x03(\v2\x19.rangefeed.v1.ArchiveRowsR\x05spans\"\xbf\x02\n" +
 	"\rArchiveOrigin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x124\n" +
 	"\ttimelines\x18\x03 \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\x120\n" +
 	"\tconsumers\x18\x04 \x03(\v2\x12.rangefeed.v1.HoldR\tconsumers\x12/\n" +
 	"\alineage\x18\x05 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x126\n" +
-	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\"\x85\x01\n" +
+	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\x123\n" +
+	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\"\x85\x01\n" +
 	"\x0eArchiveCarried\x12-\n" +
 	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12*\n" +
 	"\x03ids\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x18\n" +
@@ -953,7 +973,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x03sum\x18\x03 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12*\n" +
-	"\x03ids\x18\x06 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\xe7\x02\n" +
+	"\x03ids\x18\x06 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\x9c\x03\n" +
 	"\x0eArchiveSegment\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +
@@ -966,7 +986,8 @@ const file_archive_proto_rawDesc = "" +
 	"\achanges\x18\a \x03(\v2\x1c.rangefeed.v1.ArchiveChangesR\achanges\x12\x1a\n" +
 	"\bprogress\x18\b \x01(\fR\bprogress\x12*\n" +
 	"\x03ids\x18\x14 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x129\n" +
-	"\ttimelines\x18\x1e \x03(\v2\x1b.rangefeed.v1.TimelineStartR\ttimelines\"\x94\x01\n" +
+	"\ttimelines\x18\x1e \x03(\v2\x1b.rangefeed.v1.TimelineStartR\ttimelines\x123\n" +
+	"\alengths\x18\x15 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\"\x94\x01\n" +
 	"\x0eArchiveChanges\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
 	"\x03sum\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x12\x14\n" +
@@ -1003,8 +1024,9 @@ var file_archive_proto_goTypes = []any{
 	(*Timeline)(nil),        // 13: rangefeed.v1.Timeline
 	(*Hold)(nil),            // 14: rangefeed.v1.Hold
 	(*Lineage)(nil),         // 15: rangefeed.v1.Lineage
-	(*SinkEntry)(nil),       // 16: rangefeed.v1.SinkEntry
-	(*TimelineStart)(nil),   // 17: rangefeed.v1.TimelineStart
+	(*SinkLengths)(nil),     // 16: rangefeed.v1.SinkLengths
+	(*SinkEntry)(nil),       // 17: rangefeed.v1.SinkEntry
+	(*TimelineStart)(nil),   // 18: rangefeed.v1.TimelineStart
 }
 var file_archive_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ArchiveRows.file:type_name -> rangefeed.v1.ArchiveRef
@@ -1014,25 +1036,27 @@ var file_archive_proto_depIdxs = []int32{
 	14, // 4: rangefeed.v1.ArchiveOrigin.consumers:type_name -> rangefeed.v1.Hold
 	15, // 5: rangefeed.v1.ArchiveOrigin.lineage:type_name -> rangefeed.v1.Lineage
 	7,  // 6: rangefeed.v1.ArchiveOrigin.carried:type_name -> rangefeed.v1.ArchiveCarried
-	16, // 7: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
-	8,  // 8: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
-	9,  // 9: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
-	2,  // 10: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 11: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
-	6,  // 12: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	2,  // 13: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 14: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
-	8,  // 15: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
-	12, // 16: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
-	8,  // 17: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
-	17, // 18: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
-	2,  // 19: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 20: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 7: rangefeed.v1.ArchiveOrigin.lengths:type_name -> rangefeed.v1.SinkLengths
+	17, // 8: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
+	8,  // 9: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
+	9,  // 10: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
+	2,  // 11: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 12: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
+	6,  // 13: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	2,  // 14: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 15: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
+	8,  // 16: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
+	12, // 17: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
+	8,  // 18: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
+	18, // 19: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
+	16, // 20: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
+	2,  // 21: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 22: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1044,6 +1068,7 @@ func file_archive_proto_init() {
 	file_feed_proto_init()
 	file_lineage_proto_init()
 	file_quorum_proto_init()
+	file_sink_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

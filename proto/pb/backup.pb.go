@@ -874,7 +874,9 @@ func (x *DemoteRequest) GetDemotion() *Demotion {
 type SurveyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for the origin's carried, without ids.
-	Carried       bool `protobuf:"varint,1,opt,name=carried,proto3" json:"carried,omitempty"`
+	Carried bool `protobuf:"varint,1,opt,name=carried,proto3" json:"carried,omitempty"`
+	// With carried, a demoted cluster first stops taking the reports that would add to it.
+	PassOn        bool `protobuf:"varint,2,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (*SurveyRequest) Descriptor() ([]byte, []int) {
 func (x *SurveyRequest) GetCarried() bool {
 	if x != nil {
 		return x.Carried
+	}
+	return false
+}
+
+func (x *SurveyRequest) GetPassOn() bool {
+	if x != nil {
+		return x.PassOn
 	}
 	return false
 }
@@ -1327,9 +1336,10 @@ const file_backup_proto_rawDesc = "" +
 	"\breplaced\x18\x02 \x01(\bR\breplaced\"]\n" +
 	"\rDemoteRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x122\n" +
-	"\bdemotion\x18\x02 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\")\n" +
+	"\bdemotion\x18\x02 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\"B\n" +
 	"\rSurveyRequest\x12\x18\n" +
-	"\acarried\x18\x01 \x01(\bR\acarried\"\xde\x02\n" +
+	"\acarried\x18\x01 \x01(\bR\acarried\x12\x17\n" +
+	"\apass_on\x18\x02 \x01(\bR\x06passOn\"\xde\x02\n" +
 	"\x0eSurveyResponse\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12@\n" +
 	"\x06stores\x18\x02 \x03(\v2(.rangefeed.v1.SurveyResponse.StoresEntryR\x06stores\x125\n" +

@@ -25,8 +25,10 @@ const (
 
 // FeedIDs is a block of changes, with a put of no value for each id, in no order.
 type FeedIDs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commits       []byte                 `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Commits []byte                 `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
+	// The last message has these instead, unless control does not answer.
+	Lengths       *SinkLengths `protobuf:"bytes,20,opt,name=lengths,proto3" json:"lengths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (*FeedIDs) Descriptor() ([]byte, []int) {
 func (x *FeedIDs) GetCommits() []byte {
 	if x != nil {
 		return x.Commits
+	}
+	return nil
+}
+
+func (x *FeedIDs) GetLengths() *SinkLengths {
+	if x != nil {
+		return x.Lengths
 	}
 	return nil
 }
@@ -1752,9 +1761,10 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\frangefeed.v1\x1a\rlineage.proto\x1a\n" +
-	"sink.proto\"#\n" +
+	"sink.proto\"X\n" +
 	"\aFeedIDs\x12\x18\n" +
-	"\acommits\x18\x01 \x01(\fR\acommits\"5\n" +
+	"\acommits\x18\x01 \x01(\fR\acommits\x123\n" +
+	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\"5\n" +
 	"\rFeedPartition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\rR\x02of\"\x89\x01\n" +
@@ -1947,54 +1957,56 @@ var file_feed_proto_goTypes = []any{
 	(*FeedListConsumersRequest)(nil),   // 21: rangefeed.v1.FeedListConsumersRequest
 	(*FeedConsumers)(nil),              // 22: rangefeed.v1.FeedConsumers
 	(*FeedDeleteConsumerResponse)(nil), // 23: rangefeed.v1.FeedDeleteConsumerResponse
-	(*Loss)(nil),                       // 24: rangefeed.v1.Loss
-	(*SinkRun)(nil),                    // 25: rangefeed.v1.SinkRun
-	(*Period)(nil),                     // 26: rangefeed.v1.Period
-	(*SinkReport)(nil),                 // 27: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),         // 28: rangefeed.v1.SinkReportResponse
+	(*SinkLengths)(nil),                // 24: rangefeed.v1.SinkLengths
+	(*Loss)(nil),                       // 25: rangefeed.v1.Loss
+	(*SinkRun)(nil),                    // 26: rangefeed.v1.SinkRun
+	(*Period)(nil),                     // 27: rangefeed.v1.Period
+	(*SinkReport)(nil),                 // 28: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),         // 29: rangefeed.v1.SinkReportResponse
 }
 var file_feed_proto_depIdxs = []int32{
-	1,  // 0: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
-	2,  // 1: rangefeed.v1.FeedRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	1,  // 2: rangefeed.v1.FeedRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	5,  // 3: rangefeed.v1.FeedBatch.progress:type_name -> rangefeed.v1.FeedProgress
-	8,  // 4: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
-	9,  // 5: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
-	7,  // 6: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
-	10, // 7: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
-	24, // 8: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
-	2,  // 9: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	1,  // 10: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
-	16, // 11: rangefeed.v1.FeedNowResponse.timelines:type_name -> rangefeed.v1.TimelineStart
-	2,  // 12: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	1,  // 13: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	25, // 14: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
-	20, // 15: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	3,  // 16: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	12, // 17: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	14, // 18: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	17, // 19: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	26, // 20: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
-	18, // 21: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	21, // 22: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	19, // 23: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	19, // 24: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	27, // 25: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	4,  // 26: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	13, // 27: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	15, // 28: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	7,  // 29: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	0,  // 30: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
-	20, // 31: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	22, // 32: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	20, // 33: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	23, // 34: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	28, // 35: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	24, // 0: rangefeed.v1.FeedIDs.lengths:type_name -> rangefeed.v1.SinkLengths
+	1,  // 1: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
+	2,  // 2: rangefeed.v1.FeedRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 3: rangefeed.v1.FeedRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	5,  // 4: rangefeed.v1.FeedBatch.progress:type_name -> rangefeed.v1.FeedProgress
+	8,  // 5: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
+	9,  // 6: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
+	7,  // 7: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
+	10, // 8: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
+	25, // 9: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
+	2,  // 10: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 11: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
+	16, // 12: rangefeed.v1.FeedNowResponse.timelines:type_name -> rangefeed.v1.TimelineStart
+	2,  // 13: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 14: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	26, // 15: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
+	20, // 16: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	3,  // 17: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	12, // 18: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	14, // 19: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	17, // 20: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	27, // 21: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
+	18, // 22: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	21, // 23: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	19, // 24: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	19, // 25: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	28, // 26: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	4,  // 27: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	13, // 28: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	15, // 29: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	7,  // 30: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	0,  // 31: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
+	20, // 32: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	22, // 33: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	20, // 34: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	23, // 35: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	29, // 36: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

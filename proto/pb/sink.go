@@ -89,6 +89,7 @@ var (
 	ErrSuperseded     = errors.New("a later copy of this sink has reported")
 	ErrDiscardsLost   = errors.New("the destination is from before a discard")
 	ErrRecordsLost    = errors.New("the destination is shorter than it was")
+	ErrPassedOn       = errors.New("this cluster has been demoted, and has passed on its record of the sinks: start this one with the promoted cluster's address")
 	ErrSinkAlive      = errors.New("another copy of this sink is alive")
 	ErrSiblingDiffers = errors.New("the name of another partition is not this destination's")
 )

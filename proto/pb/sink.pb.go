@@ -83,7 +83,9 @@ type SinkReport struct {
 	// names is another destination's, the name does not pass, and the code is "sibling_differs".
 	Siblings []*SinkSibling `protobuf:"bytes,180,rep,name=siblings,proto3" json:"siblings,omitempty"`
 	// Absent unless a snapshot is being copied.
-	Load          *SinkLoad `protobuf:"bytes,190,opt,name=load,proto3" json:"load,omitempty"`
+	Load *SinkLoad `protobuf:"bytes,190,opt,name=load,proto3" json:"load,omitempty"`
+	// The timestamp of the rolling snapshot that the destination is amid, or 0. Control keeps the last that was reported.
+	LoadBegan     *uint64 `protobuf:"varint,191,opt,name=load_began,json=loadBegan,proto3,oneof" json:"load_began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,119 @@ func (x *SinkReport) GetLoad() *SinkLoad {
 	return nil
 }
 
+func (x *SinkReport) GetLoadBegan() uint64 {
+	if x != nil && x.LoadBegan != nil {
+		return *x.LoadBegan
+	}
+	return 0
+}
+
+// A SinkLength is the length that a sink had reported for a destination.
+type SinkLength struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Destination   string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Length        uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkLength) Reset() {
+	*x = SinkLength{}
+	mi := &file_sink_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkLength) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkLength) ProtoMessage() {}
+
+func (x *SinkLength) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkLength.ProtoReflect.Descriptor instead.
+func (*SinkLength) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SinkLength) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SinkLength) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *SinkLength) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// SinkLengths are those of all sinks that report one, as of some moment.
+type SinkLengths struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sinks         []*SinkLength          `protobuf:"bytes,1,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkLengths) Reset() {
+	*x = SinkLengths{}
+	mi := &file_sink_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkLengths) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkLengths) ProtoMessage() {}
+
+func (x *SinkLengths) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkLengths.ProtoReflect.Descriptor instead.
+func (*SinkLengths) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SinkLengths) GetSinks() []*SinkLength {
+	if x != nil {
+		return x.Sinks
+	}
+	return nil
+}
+
 // A SinkLoad says how far a sink's snapshot has come.
 type SinkLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -299,7 +414,7 @@ type SinkLoad struct {
 
 func (x *SinkLoad) Reset() {
 	*x = SinkLoad{}
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +426,7 @@ func (x *SinkLoad) String() string {
 func (*SinkLoad) ProtoMessage() {}
 
 func (x *SinkLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +439,7 @@ func (x *SinkLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkLoad.ProtoReflect.Descriptor instead.
 func (*SinkLoad) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{1}
+	return file_sink_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SinkLoad) GetRows() uint64 {
@@ -360,7 +475,7 @@ type SinkSibling struct {
 
 func (x *SinkSibling) Reset() {
 	*x = SinkSibling{}
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +487,7 @@ func (x *SinkSibling) String() string {
 func (*SinkSibling) ProtoMessage() {}
 
 func (x *SinkSibling) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +500,7 @@ func (x *SinkSibling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkSibling.ProtoReflect.Descriptor instead.
 func (*SinkSibling) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{2}
+	return file_sink_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SinkSibling) GetName() string {
@@ -423,7 +538,7 @@ type SinkRun struct {
 
 func (x *SinkRun) Reset() {
 	*x = SinkRun{}
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +550,7 @@ func (x *SinkRun) String() string {
 func (*SinkRun) ProtoMessage() {}
 
 func (x *SinkRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +563,7 @@ func (x *SinkRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRun.ProtoReflect.Descriptor instead.
 func (*SinkRun) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{3}
+	return file_sink_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SinkRun) GetName() string {
@@ -492,7 +607,7 @@ type SinkConsumer struct {
 
 func (x *SinkConsumer) Reset() {
 	*x = SinkConsumer{}
-	mi := &file_sink_proto_msgTypes[4]
+	mi := &file_sink_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +619,7 @@ func (x *SinkConsumer) String() string {
 func (*SinkConsumer) ProtoMessage() {}
 
 func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[4]
+	mi := &file_sink_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +632,7 @@ func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkConsumer.ProtoReflect.Descriptor instead.
 func (*SinkConsumer) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{4}
+	return file_sink_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SinkConsumer) GetName() string {
@@ -551,7 +666,7 @@ type SinkReportResponse struct {
 
 func (x *SinkReportResponse) Reset() {
 	*x = SinkReportResponse{}
-	mi := &file_sink_proto_msgTypes[5]
+	mi := &file_sink_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +678,7 @@ func (x *SinkReportResponse) String() string {
 func (*SinkReportResponse) ProtoMessage() {}
 
 func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[5]
+	mi := &file_sink_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +691,7 @@ func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReportResponse.ProtoReflect.Descriptor instead.
 func (*SinkReportResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{5}
+	return file_sink_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SinkReportResponse) GetDeletions() uint64 {
@@ -591,7 +706,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\x89\a\n" +
+	"sink.proto\x12\frangefeed.v1\"\xbd\a\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -619,7 +734,9 @@ const file_sink_proto_rawDesc = "" +
 	"\x12report_interval_ms\x18\xc9\x01 \x01(\rR\x10reportIntervalMs\x12-\n" +
 	"\x12changes_per_second\x18\xca\x01 \x01(\x04R\x10changesPerSecond\x126\n" +
 	"\bsiblings\x18\xb4\x01 \x03(\v2\x19.rangefeed.v1.SinkSiblingR\bsiblings\x12+\n" +
-	"\x04load\x18\xbe\x01 \x01(\v2\x16.rangefeed.v1.SinkLoadR\x04loadB\x15\n" +
+	"\x04load\x18\xbe\x01 \x01(\v2\x16.rangefeed.v1.SinkLoadR\x04load\x12#\n" +
+	"\n" +
+	"load_began\x18\xbf\x01 \x01(\x04H\x06R\tloadBegan\x88\x01\x01B\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
@@ -627,7 +744,15 @@ const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"_discardedB\t\n" +
 	"\a_lengthB\b\n" +
-	"\x06_owned\"i\n" +
+	"\x06_ownedB\r\n" +
+	"\v_load_began\"Z\n" +
+	"\n" +
+	"SinkLength\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"=\n" +
+	"\vSinkLengths\x12.\n" +
+	"\x05sinks\x18\x01 \x03(\v2\x18.rangefeed.v1.SinkLengthR\x05sinks\"i\n" +
 	"\bSinkLoad\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12&\n" +
 	"\x0frows_per_second\x18\x02 \x01(\x04R\rrowsPerSecond\x12!\n" +
@@ -662,24 +787,27 @@ func file_sink_proto_rawDescGZIP() []byte {
 	return file_sink_proto_rawDescData
 }
 
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_sink_proto_goTypes = []any{
 	(*SinkReport)(nil),         // 0: rangefeed.v1.SinkReport
-	(*SinkLoad)(nil),           // 1: rangefeed.v1.SinkLoad
-	(*SinkSibling)(nil),        // 2: rangefeed.v1.SinkSibling
-	(*SinkRun)(nil),            // 3: rangefeed.v1.SinkRun
-	(*SinkConsumer)(nil),       // 4: rangefeed.v1.SinkConsumer
-	(*SinkReportResponse)(nil), // 5: rangefeed.v1.SinkReportResponse
+	(*SinkLength)(nil),         // 1: rangefeed.v1.SinkLength
+	(*SinkLengths)(nil),        // 2: rangefeed.v1.SinkLengths
+	(*SinkLoad)(nil),           // 3: rangefeed.v1.SinkLoad
+	(*SinkSibling)(nil),        // 4: rangefeed.v1.SinkSibling
+	(*SinkRun)(nil),            // 5: rangefeed.v1.SinkRun
+	(*SinkConsumer)(nil),       // 6: rangefeed.v1.SinkConsumer
+	(*SinkReportResponse)(nil), // 7: rangefeed.v1.SinkReportResponse
 }
 var file_sink_proto_depIdxs = []int32{
-	4, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
-	2, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
-	1, // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
+	4, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
+	3, // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
+	1, // 3: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_sink_proto_init() }
@@ -688,14 +816,14 @@ func file_sink_proto_init() {
 		return
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[4].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

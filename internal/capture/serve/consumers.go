@@ -99,7 +99,9 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 	return s.askAbout(ctx, report.Name, func(ctx context.Context) error {
 		err := s.cfg.Control.ReportSink(ctx, report)
 		refused, _ := errors.AsType[*uplink.RefusedError](err)
-		if refused != nil && refused.Code == codes.FailedPrecondition {
+		if refused != nil && refused.Message == pb.ErrPassedOn.Error() { // A sink would pass over a refusal, and must wait instead.
+			return httpapi.Unavailable("%v", pb.ErrPassedOn)
+		} else if refused != nil && refused.Code == codes.FailedPrecondition {
 			return httpapi.Errorf(http.StatusConflict, pb.SinkRefusalCode(refused.Message), "%s", refused.Message)
 		}
 		return err

@@ -53,5 +53,13 @@ func (s service) ReadIDs(p *pb.Period, stream grpc.ServerStreamingServer[pb.Feed
 	if view, _ := s.cfg.Control.View(); err == nil && len(view.Lineage.Unaccepted(until-1, until, nil)) > 0 {
 		err = httpapi.Unavailable("the cluster may have lost some of those commits since")
 	}
-	return grpcError(err)
+	if err != nil {
+		return grpcError(err)
+	}
+	last := &pb.FeedIDs{}
+	_ = s.askControl(ctx, func(ctx context.Context) (err error) { // The ids are of use without these.
+		last.Lengths, err = s.cfg.Control.SinkLengths(ctx)
+		return err
+	})
+	return stream.Send(last)
 }

@@ -64,7 +64,7 @@ func (s *rolling) notePartial(ctx context.Context) error {
 		return nil
 	}
 	return s.askControl(ctx, func(ctx context.Context) error {
-		_, err := s.cfg.Control.StartConsumer(ctx, r.consumer, s.at.until, &pb.Claim{UnderWay: true, PartialThrough: uint64(s.at.until)}, r.deletions)
+		_, err := s.cfg.Control.StartConsumer(ctx, r.consumer, s.at.until, &pb.Claim{UnderWay: true, PartialThrough: uint64(s.at.until), SnapshotBegan: uint64(s.at.ts)}, r.deletions)
 		if errors.As(err, new(*timestamp.TooOldError)) || errors.As(err, new(*uplink.DeletionsError)) {
 			return nil // The name has been deleted, which does not end its feeds.
 		}

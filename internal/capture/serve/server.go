@@ -49,6 +49,7 @@ type Control interface {
 	Consumers(context.Context) ([]*pb.Hold, error)
 	DeleteConsumer(ctx context.Context, name string, deletions *uint64) error
 	ReportSink(context.Context, *pb.SinkReport) error
+	SinkLengths(context.Context) (*pb.SinkLengths, error)
 }
 
 // History is what the front asks of the stores. *backfill.Client is one.

@@ -291,6 +291,8 @@ type front struct {
 	cursors atomic.Int64  // Ever opened.
 }
 
+func (*world) SinkLengths(context.Context) (*pb.SinkLengths, error) { return &pb.SinkLengths{}, nil }
+
 func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *front {
 	w.t.Helper()
 	n, err := node.Open(node.Config{Role: "capture", Data: w.t.TempDir(), Listen: cmp.Or(w.listen, "127.0.0.1:0"), Security: w.security, Limits: w.limits, Log: slog.New(slog.DiscardHandler)})

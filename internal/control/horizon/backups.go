@@ -33,7 +33,7 @@ func Inherit(r *pb.HorizonRecord, parent *pb.ArchiveOrigin, lossless bool) {
 	r.Horizon = max(r.Horizon, parent.Ts)
 	for _, h := range parent.Consumers {
 		if i, found := search(r, h.Name); !found && len(r.Holds) < MaxHolds && h.Expires >= parent.Ts && !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) {
-			hold := &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Place: h.Place, PartialThrough: h.PartialThrough}
+			hold := &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Place: h.Place, PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan}
 			if !lossless || h.Ts < r.Horizon {
 				hold.Ts, hold.Restarted, hold.Provisional = min(h.Ts, r.Horizon-1), max(h.HeldFrom(), r.Horizon), false
 			}

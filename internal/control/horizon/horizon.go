@@ -159,7 +159,7 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 	if old != nil && !old.Provisional {
 		ts = max(ts, timestamp.TS(old.Ts))
 	}
-	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough})
+	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough, SnapshotBegan: old.GetSnapshotBegan()})
 }
 
 // SetBack lowers a hold, for a sink whose destination has gone back. It leaves alone one that would then keep no history.
@@ -185,7 +185,7 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 		return 0, false, err
 	}
 	if h == nil || h.Provisional && uint64(ts) < h.Ts {
-		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner, Place: h.GetPlace(), PartialThrough: h.GetPartialThrough()})
+		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner, Place: h.GetPlace(), PartialThrough: h.GetPartialThrough(), SnapshotBegan: h.GetSnapshotBegan()})
 	}
 	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon {
 		if h.RestartedLast = max(h.RestartedLast, h.Restarted, uint64(ts)); h.Restarted < r.Horizon || uint64(ts) < h.Restarted {
@@ -196,9 +196,9 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 }
 
 // NotePartial records that a consumer's checkpoints up to some timestamp may lack rows of a rolling snapshot.
-func NotePartial(r *pb.HorizonRecord, name string, through uint64) {
+func NotePartial(r *pb.HorizonRecord, name string, claim *pb.Claim) {
 	if h := Find(r, name); h != nil {
-		h.PartialThrough = max(h.PartialThrough, through)
+		h.PartialThrough, h.SnapshotBegan = max(h.PartialThrough, claim.GetPartialThrough()), cmp.Or(claim.GetSnapshotBegan(), h.SnapshotBegan)
 	}
 }
 
@@ -285,7 +285,7 @@ func (p Policy) List(r *pb.HorizonRecord, name string) []*pb.Hold {
 		if name == "" || h.Name == name {
 			holds = append(holds, &pb.Hold{
 				Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Restarted: h.Restarted,
-				Expires: uint64(p.lapses(r, h)), PartialThrough: h.PartialThrough,
+				Expires: uint64(p.lapses(r, h)), PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan,
 			})
 		}
 	}

@@ -22,8 +22,10 @@ func Carry(r *pb.SinksRecord) []*pb.SinkEntry {
 }
 
 // Inherit takes over what a parent has carried, in place of any entries with the same names.
-func Inherit(r *pb.SinksRecord, carried []*pb.SinkEntry, now timestamp.TS) {
-	for _, e := range carried {
+func Inherit(r *pb.SinksRecord, parent *pb.ArchiveOrigin, now timestamp.TS) {
+	r.Inherited = proto.CloneOf(parent.Lengths)
+	for _, e := range parent.Carried.GetSinks() {
+		forgetInherited(r, e.Report.Name)
 		e = proto.CloneOf(e)
 		e.Report.Started = min(e.Report.Started, uint64(now)) // The parent's clocks may be ahead, and must supersede no later process.
 		if i, found := search(r, e.Report.Name); found {
@@ -32,6 +34,50 @@ func Inherit(r *pb.SinksRecord, carried []*pb.SinkEntry, now timestamp.TS) {
 			r.Sinks = slices.Insert(r.Sinks, i, e)
 		}
 	}
+}
+
+// Lengths returns what a descendant must know to refuse a destination that has been set back.
+func Lengths(r *pb.SinksRecord) *pb.SinkLengths {
+	all := &pb.SinkLengths{Sinks: slices.Clone(r.GetInherited().GetSinks())}
+	for _, e := range r.GetSinks() {
+		if e.Report.GetLength() > 0 {
+			all.Sinks = append(all.Sinks, &pb.SinkLength{Name: e.Report.Name, Destination: e.Report.Destination, Length: e.Report.GetLength()})
+		}
+	}
+	return all
+}
+
+// inheritedLength returns how long an ancestor knew a report's destination to be, or 0.
+func inheritedLength(r *pb.SinksRecord, report *pb.SinkReport) uint64 {
+	for _, known := range r.GetInherited().GetSinks() {
+		if known.Name == report.Name && (known.Destination == report.Destination || known.Destination == report.Formerly) {
+			return known.Length
+		}
+	}
+	return 0
+}
+
+func forgetInherited(r *pb.SinksRecord, name string) {
+	if r.Inherited != nil {
+		r.Inherited.Sinks = slices.DeleteFunc(r.Inherited.Sinks, func(known *pb.SinkLength) bool { return known.Name == name })
+	}
+}
+
+// CheckPassedOn refuses the report of a new commit or discard once the demotion at final has passed the record on. The promoted
+// cluster takes what it was given for complete. A sink shows no commit, and closes no period, until control has its report.
+func CheckPassedOn(r *pb.SinksRecord, report *pb.SinkReport, final timestamp.TS) error {
+	if r.PassedOn != uint64(final) {
+		return nil
+	}
+	var last *pb.SinkReport
+	if i, found := search(r, report.Name); found {
+		last = r.Sinks[i].Report
+	}
+	// A length is even while its commit is under way, and one more once that has succeeded.
+	if report.GetDiscarded() > last.GetDiscarded() || report.Process != "" && report.GetLength() > last.GetLength()|1 {
+		return pb.ErrPassedOn
+	}
+	return nil
 }
 
 // RecordAfter is Record for a record that may lack the reports up to unknownUntil. It cannot vouch for
@@ -56,5 +102,5 @@ func RecordAfter(r *pb.SinksRecord, report *pb.SinkReport, unknownUntil, now tim
 	case lacksDiscards:
 		return fmt.Errorf("%w, or may be: the cluster has been restored or recovered, and does not know which its sink had stored by %d", pb.ErrDiscardsLost, uint64(unknownUntil))
 	}
-	return pb.ErrRecordsLost
+	return fmt.Errorf("%w, or may be: the cluster has been restored or recovered, and does not know what its sink had committed before %d", pb.ErrRecordsLost, uint64(unknownUntil)+1)
 }

@@ -77,7 +77,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return pb.ErrSiblingDiffers
 	case onlyAsks && report.Discarded != nil && *report.Discarded < last.GetDiscarded():
 		return fmt.Errorf("%w that its sink had stored by %d", pb.ErrDiscardsLost, last.GetDiscarded())
-	case onlyAsks && report.Length != nil && *report.Length < last.GetLength():
+	case onlyAsks && report.Length != nil && *report.Length < max(last.GetLength(), inheritedLength(r, report)):
 		return pb.ErrRecordsLost
 	case onlyAsks && found && report.GetDiscarded() > last.GetDiscarded(): // Its partition may have ended before it could report that.
 		last.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
@@ -93,8 +93,13 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	entry.Report.Formerly, entry.Report.Started = "", max(started, min(report.Started, uint64(now)))
 	entry.Report.Siblings = nil
 	entry.Report.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
-	if report.Length == nil && found {
+	if report.Length != nil {
+		forgetInherited(r, report.Name)
+	} else if found {
 		entry.Report.Length = last.Length
+	}
+	if report.LoadBegan == nil && found {
+		entry.Report.LoadBegan = last.LoadBegan
 	}
 	if report.DeadLetters == nil {
 		entry.Report.DeadLetters = new(last.GetDeadLetters())
@@ -215,6 +220,7 @@ func OnlyOf(r *pb.SinksRecord, name string) []string {
 // Delete completes the deletion that found the name's count at deletions. It
 // forgets the sink, unless that has reported since.
 func Delete(r *pb.SinksRecord, name string, deletions uint64) {
+	forgetInherited(r, name)
 	if i, found := search(r, name); found && r.Sinks[i].Report.GetDeletions() <= deletions {
 		r.Sinks = slices.Delete(r.Sinks, i, i+1)
 	}

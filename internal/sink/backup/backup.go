@@ -174,20 +174,19 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err != nil {
 		return err
 	}
-	ids, err := w.writeIDs(ctx, p.Checkpoint)
-	if err != nil {
-		return err
-	}
 	segment := &archive.Segment{
 		Cluster: cluster, Partition: w.slot.Partition, Partitions: w.session.Partition.Of,
-		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress, Ids: ids,
+		From: uint64(from), Until: uint64(p.Checkpoint), History: p.History, Changes: w.files, Progress: progress,
+	}
+	if err := w.addIDs(ctx, segment); err != nil {
+		return err
 	}
 	w.noteTimelines(ctx, timeline, segment)
 	if err := w.to.AppendSegment(ctx, w.slot, w.number, segment); err != nil {
 		return fmt.Errorf("create segment %d: %w", w.number, err)
 	}
 	w.cluster, w.timeline, w.number, w.reached, w.files = cluster, timeline, w.number+1, p.Checkpoint, nil
-	w.idsUntil = client.Timestamp(ids.Until)
+	w.idsUntil = client.Timestamp(segment.Ids.Until)
 	return w.to.NoteEnd(ctx, w.slot, segment)
 }
 
