@@ -51,7 +51,7 @@ If the command is interrupted, run it again: it skips the rows that are there.`,
 		if o.Existing != "" && o.Existing != importer.Keep && o.Existing != importer.Overwrite {
 			return usageErrorf("--existing must be keep or overwrite")
 		}
-		o.Log, o.Certs = slog.Default(), *flags.certs
+		o.Log = slog.Default()
 		file, err := importer.Open(cmd.Context(), args[0], o)
 		if err != nil {
 			return unlessInterrupted(cmd, fmt.Errorf("nothing was imported: %w", err))
@@ -101,8 +101,8 @@ func (f adminFlags) writeImport(file *importer.File) error {
 	}
 	defer db.Close()
 	return f.runQuietly(func(admin *client.Admin) error {
-		r, err := file.Write(f.cmd.Context(), db.TiKV(), admin)
-		if errors.Is(err, importer.ErrUndecided) {
+		r, err := file.Write(f.cmd.Context(), db, admin)
+		if errors.Is(err, importer.ErrUndecided) || errors.Is(err, importer.ErrOldStore) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("the import is unfinished, and the same command resumes it: %w", err)

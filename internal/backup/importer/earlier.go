@@ -2,13 +2,19 @@ package importer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 
-	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // What to do with a key that somebody else has written.
@@ -17,90 +23,106 @@ const (
 	Overwrite = "overwrite"
 )
 
-// ErrUndecided ends an import whose Options must say what to do with existing keys. Running it again unchanged cannot help.
-var ErrUndecided = errors.New("give --existing keep to add only rows whose keys are not known to have been written, or --existing overwrite to put every row of the file in place")
+var (
+	// ErrUndecided ends an import whose Options must say what to do with existing keys. Running it again unchanged cannot help.
+	ErrUndecided = errors.New("give --existing keep to add only rows whose keys are not known to have been written, or --existing overwrite to put every row of the file in place")
+	// ErrOldStore ends an import that must know of deletions, at a store that cannot tell of them.
+	ErrOldStore = errors.New("a store of an earlier release cannot say which keys have been deleted: upgrade the stores, or give --existing overwrite")
+)
 
-// changedKeys returns the keys in the file's span that have been put or deleted within the history that the cluster keeps.
-func (f *File) changedKeys(ctx context.Context, admin *client.Admin) (map[string]bool, error) {
-	status, err := admin.Status(ctx)
-	if err != nil {
-		return nil, err
-	} else if status.Now <= status.Horizon {
-		return nil, errors.New("control has no timestamp yet")
-	}
-	from := status.Horizon
-	if from != 0 {
-		from += (status.Now - from) / 16 // The horizon moves on meanwhile.
-	}
-	for _, loss := range status.Losses {
-		from = max(from, loss.Until)
-	}
-	keys, changed := client.Keys{Start: f.span.Start, End: f.span.End}, map[string]bool{}
-	if sum, err := admin.Audit(ctx, from, status.Now, keys); err != nil || sum.Count == 0 {
-		return changed, err
-	}
-	cfg := client.Config{Certs: f.options.Certs}
-	for _, c := range status.Captures {
-		if c.Up {
-			cfg.Addresses = append(cfg.Addresses, c.Address)
-		}
-	}
-	if len(cfg.Addresses) == 0 {
-		return nil, errors.New("only the feed can tell which of the file's keys have been deleted: start a capture node")
-	}
-	c, err := client.New(cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	feed, err := c.Read(ctx, client.Options{From: &from, Until: &status.Now, Keys: keys})
-	if err != nil {
-		return nil, err
-	}
-	defer feed.Close()
-	for batch, err := range feed.Batches(ctx) {
-		if err != nil {
-			return nil, err
-		}
-		for change := range batch.All() {
-			if f.mayHave(change.Key) {
-				changed[string(change.Key)] = true
+// plan records the import, and decides which rows it may write.
+func (f *File) plan(ctx context.Context, db *kv.DB, admin *client.Admin) error {
+	var first *kv.Txn
+	var earlier timestamp.TS
+	err := f.retry(ctx, func() (err error) {
+		if first == nil {
+			if first, err = db.Begin(ctx); err != nil {
+				return err
 			}
 		}
+		earlier, err = f.enrol(ctx, admin, first.Start())
+		return err
+	})
+	if err == nil && f.options.Existing != Overwrite {
+		f.newRows, err = f.findNewRows(ctx, db, admin, earlier)
 	}
-	return changed, nil
+	return err
 }
 
-// checkHistory refuses a file of which the cluster lacks some keys, and has had others for longer than it keeps history.
-// An earlier run may have written the former too, and their deletions would be forgotten.
-func (f *File) checkHistory(ctx context.Context, db *txnkv.Client) error {
-	var old, missing []byte
+// enrol has control record this file, whose import has begun at start.
+// It returns when control first heard of an earlier import of its keys, or else the highest timestamp.
+func (f *File) enrol(ctx context.Context, admin *client.Admin, start timestamp.TS) (began timestamp.TS, _ error) {
+	began = timestamp.Max
+	if status, err := admin.Status(ctx); err != nil || version.Cluster(status.ClusterVersion) < version.Recorded {
+		return began, err
+	}
+	files, err := admin.BeginImport(ctx, f.hashes[0])
+	for _, file := range files {
+		if file.Began < start && f.hasHash(file.Mark) {
+			began = min(began, file.Began)
+		}
+	}
+	return began, err
+}
+
+// findNewRows marks the place of each row whose key has no put or deletion in the stores. Unless the options say Keep, it
+// refuses if there are some, and the file was first written below the horizon: their deletions would be forgotten.
+func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, firstWritten timestamp.TS) ([]bool, error) {
+	isNew := make([]bool, f.lastPlace+1)
+	var missing []byte
 	f.meter.Begin("looking for rows of an earlier run", f.bytes)
 	_, err := f.eachBatch(ctx, func(batch []row) error {
-		err := f.retry(ctx, func() error {
-			txn, err := db.Begin()
+		defer f.meter.Add(sizeOf(batch))
+		return f.retry(ctx, func() error {
+			txn, err := db.Begin(ctx)
 			if err != nil {
 				return err
 			}
-			defer func() { _ = txn.Rollback() }() // It has written nothing.
-			keys := slices.DeleteFunc(keysOf(batch), func(key []byte) bool { return f.changed[string(key)] })
-			held, err := txn.BatchGet(ctx, keys)
+			changed, err := oldestChanges(ctx, db, txn.Start(), batch)
 			if err != nil {
 				return err
 			}
-			for _, key := range keys {
-				if _, ok := held[string(key)]; ok {
-					old = key
+			for _, r := range batch {
+				if ts, ok := changed[string(r.key)]; ok {
+					firstWritten = min(firstWritten, ts)
 				} else {
-					missing = key
+					missing, isNew[r.place] = r.key, true
 				}
 			}
 			return nil
 		})
-		if f.meter.Add(sizeOf(batch)); old != nil && missing != nil {
-			return fmt.Errorf("nothing was written, since %q is older than the cluster's history, so %q may have been imported with it and deleted since: %w", old, missing, ErrUndecided)
-		}
-		return err
 	})
-	return err
+	if err != nil || missing == nil || f.options.Existing == Keep {
+		return isNew, err
+	}
+	return isNew, f.retry(ctx, func() error {
+		status, err := admin.Status(ctx) // It comes last, since the horizon may have risen during the reads.
+		if err != nil || firstWritten > status.Horizon {
+			return err
+		}
+		return fmt.Errorf("nothing was written, since keys of this file were written as early as %s, and the cluster's history no longer shows whether %q has been deleted since: %w",
+			firstWritten.Time().Format(client.TimeLayout), missing, ErrUndecided)
+	})
+}
+
+// oldestChanges returns the timestamp of the oldest put or deletion, up to ts, that the stores have of each row's key.
+func oldestChanges(ctx context.Context, db *kv.DB, ts timestamp.TS, rows []row) (map[string]timestamp.TS, error) {
+	snapshot := db.TiKV().GetSnapshot(uint64(ts))
+	snapshot.SetRPCInterceptor(interceptor.NewRPCInterceptor("oldest changes", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+		return func(store string, req *tikvrpc.Request) (*tikvrpc.Response, error) {
+			if req.Type == tikvrpc.CmdBatchGet {
+				req.RequestSource, req.BatchGet().NeedCommitTs = change.AskOldest, true
+			}
+			return next(store, req)
+		}
+	}))
+	entries, err := snapshot.BatchGet(ctx, keysOf(rows))
+	if err != nil && strings.Contains(err.Error(), "reads do not return commit timestamps") {
+		return nil, ErrOldStore
+	}
+	changes := make(map[string]timestamp.TS, len(entries))
+	for key, entry := range entries {
+		changes[key] = timestamp.TS(binary.BigEndian.Uint64(entry.Value))
+	}
+	return changes, err
 }

@@ -2,6 +2,9 @@ package importer
 
 import (
 	"errors"
+	"log/slog"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -10,43 +13,139 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
 
+// A site is a cluster without a capture node, which no import needs.
+type site struct {
+	*testing.T
+	db    *kv.DB
+	admin *client.Admin
+}
+
+// atWriting is a log that calls itself when an import has made its plan, and begins to write.
+type atWriting func()
+
+func (do atWriting) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "msg=importing") {
+		do()
+	}
+	return len(line), nil
+}
+
+// run imports a row for each letter of ids, and calls meanwhile between the plan and the first write.
+func (s site) run(ids, existing string, want Result, wantErr error, meanwhile ...func()) {
+	s.Helper()
+	f, err := open(s.T, "id\n"+strings.Join(strings.Split(ids, ""), "\n"), Options{Format: CSV, Existing: existing})
+	must(s.T, err)
+	for _, do := range meanwhile {
+		f.meter.Log = slog.New(slog.NewTextHandler(atWriting(sync.OnceFunc(do)), nil))
+	}
+	if got, err := f.Write(s.Context(), s.db, s.admin); got != want || !errors.Is(err, wantErr) {
+		s.Fatalf("importing %s with %q gave %+v and %v, not %+v and %v", ids, existing, got, err, want, wantErr)
+	}
+}
+
+// write does w to the key of each letter of ids.
+func (s site) write(ids string, w kv.Write) {
+	for _, id := range ids {
+		w.Key = []byte("p/" + string(id))
+		s.until(func() error {
+			_, err := s.db.Write(s.Context(), w)
+			return err
+		})
+	}
+}
+
+// forget raises the horizon to the present.
+func (s site) forget() {
+	var now *kv.Txn
+	s.until(func() (err error) {
+		now, err = s.db.Begin(s.Context())
+		return err
+	})
+	s.until(func() error {
+		_, err := s.admin.ForceGC(s.Context(), now.Start())
+		return err
+	})
+}
+
+func (s site) until(step func() error) {
+	s.Helper()
+	f := File{options: Options{Log: slog.New(slog.DiscardHandler)}}
+	must(s.T, f.retry(s.Context(), step))
+}
+
 func TestAnImportThatIsRunAgainUndoesNoLaterWrite(t *testing.T) {
-	ctx, c := t.Context(), clustertest.Start(t, cluster.Config{Captures: 1})
-	db, err := kv.Open(ctx, kv.Config{Control: c.ControlAddrs()})
+	c := clustertest.Start(t, cluster.Config{})
+	db, err := kv.Connect(t.Context(), kv.Config{Control: c.ControlAddrs()})
 	must(t, err)
 	defer db.Close()
 	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
 	must(t, err)
 	defer admin.Close()
-	var f *File
-	run := func(ids, existing string, want Result, wantErr error) {
-		t.Helper()
-		f, err = open(t, "id\n"+ids, Options{Format: CSV, Existing: existing})
-		must(t, err)
-		if got, err := f.Write(ctx, db, admin); got != want || !errors.Is(err, wantErr) {
-			t.Fatalf("with %q: %+v, %v", existing, got, err)
-		}
+	deletion, update := kv.Write{Delete: true}, kv.Write{Value: []byte("later")}
+	for name, story := range map[string]func(site){
+		"recent writes": func(s site) {
+			s.run("123", "", Result{Rows: 3, Written: 3}, nil)
+			s.write("1", update)
+			s.write("2", deletion)
+			s.run("1234", "", Result{Rows: 4, Written: 1, Unchanged: 1, Kept: 2}, ErrUndecided)
+			s.run("1234", Keep, Result{Rows: 4, Unchanged: 2, Kept: 2}, nil)
+			s.run("1234", Overwrite, Result{Rows: 4, Written: 2, Replaced: 1, Unchanged: 2}, nil)
+		},
+		"an empty value": func(s site) {
+			s.write("a", kv.Write{})
+			s.forget()
+			s.run("ab", Keep, Result{Rows: 2, Written: 1, Kept: 1}, nil)
+			s.run("ab", Overwrite, Result{Rows: 2, Written: 1, Replaced: 1, Unchanged: 1}, nil)
+		},
+		"an old row is deleted during the run": func(s site) {
+			s.run("cd", "", Result{Rows: 2, Written: 2}, nil)
+			s.forget()
+			s.run("cd", "", Result{Rows: 2, Unchanged: 1, Kept: 1}, ErrUndecided, func() {
+				s.write("c", deletion)
+				s.forget()
+			})
+		},
+		"a new row comes and goes during the run, as between two tries of a commit": func(s site) {
+			s.run("ef", "", Result{Rows: 2, Written: 1, Kept: 1}, ErrUndecided, func() {
+				s.write("e", update)
+				s.write("e", deletion)
+			})
+		},
+		"only the stores know that the updated rows are old": func(s site) {
+			s.write("gi", update)
+			s.forget()
+			s.write("gi", update)
+			s.run("ghi", "", Result{}, ErrUndecided)
+			s.run("ghi", Keep, Result{Rows: 3, Written: 1, Kept: 2}, nil)
+		},
+		"only control knows of the earlier run": func(s site) {
+			f, err := open(s.T, "id\nj\nk", Options{Format: CSV, Existing: Overwrite})
+			must(s.T, err)
+			must(s.T, f.plan(s.Context(), db, admin)) // This leaves as little as rows whose deletions have been collected.
+			s.forget()
+			s.run("lkj", "", Result{}, ErrUndecided)
+			s.run("lkj", Keep, Result{Rows: 3, Written: 3}, nil)
+		},
+		"a new file outlasts the history": func(s site) {
+			s.forget()
+			s.run("mn", "", Result{Rows: 2, Written: 2}, nil, s.forget)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { story(site{t, db, admin}) })
 	}
-	run("1\n2\n3", "", Result{Rows: 3, Written: 3}, nil)
-	must(t, f.retry(ctx, func() error {
-		txn, err := db.Begin()
-		if err != nil {
-			return err
-		}
-		return errors.Join(txn.Set([]byte("p/1"), []byte("later")), txn.Delete([]byte("p/2")), txn.Commit(ctx))
-	}))
-	run("1\n2\n3\n4", "", Result{Rows: 4, Written: 1, Unchanged: 1, Kept: 2}, ErrUndecided)
-	run("1\n2\n3\n4", Keep, Result{Rows: 4, Unchanged: 2, Kept: 2}, nil)
+}
 
-	must(t, f.retry(ctx, func() error {
-		status, err := admin.Status(ctx)
-		if err == nil {
-			_, err = admin.ForceGC(ctx, status.Now)
-		}
-		return err
+func TestAByteOrderMarkInAQuotedCellIsText(t *testing.T) {
+	f, err := open(t, "id,v\n1,\"a\"\"\n\ufeffb\"\n\ufeff2,c", Options{Format: CSV})
+	must(t, err)
+	var got string
+	must(t, f.each(t.Context(), func(uint64) {}, func(r row) error {
+		got += string(r.value)
+		return nil
 	}))
-	run("1\n2\n3\n4", "", Result{}, ErrUndecided)
-	run("1\n2\n3\n4", Overwrite, Result{Rows: 4, Written: 2, Replaced: 1, Unchanged: 2}, nil)
+	if want := `{"id":"1","v":"a\"\n` + byteOrderMark + `b"}{"id":"2","v":"c"}`; got != want {
+		t.Errorf("got %+q, not %+q", got, want)
+	}
 }
 
 func TestTheMarkOfAJoinedFileIsNoPartOfARow(t *testing.T) {

@@ -73,10 +73,12 @@ func (f *File) each(ctx context.Context, progress func(uint64), visit func(row) 
 	if now, statErr := f.file.Stat(); statErr != nil {
 		return statErr
 	} else if changed(f.info, now) {
-		return errors.New("the file changed while it was being read: run the command again once it is complete")
+		return errFileChanged
 	}
 	return err
 }
+
+var errFileChanged = errors.New("the file changed while it was being read: run the command again once it is complete")
 
 func changed(a, b os.FileInfo) bool { return a.Size() != b.Size() || !a.ModTime().Equal(b.ModTime()) }
 

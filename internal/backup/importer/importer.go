@@ -17,7 +17,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rangefeed/rangefeed/internal/backup"
-	"github.com/rangefeed/rangefeed/internal/span"
 )
 
 const (
@@ -37,8 +36,6 @@ type Options struct {
 	KeepLast bool
 	// Existing is Keep or Overwrite. By default such a key is kept, and the import ends with ErrUndecided.
 	Existing string
-	// Certs is the directory of certificates with which to read the feed.
-	Certs string
 	// RangeBytes is how much of the rows to put in each range. Default: 32 MiB.
 	RangeBytes uint64
 	Log        *slog.Logger
@@ -52,10 +49,10 @@ type File struct {
 	meter   *backup.Meter
 
 	rows, bytes uint64
+	lastPlace   int // That of the last row.
 	splits      [][]byte
-	span        span.Span       // From the least key to the greatest.
-	hashes      []uint64        // Those of the keys, in order.
-	changed     map[string]bool // See changedKeys.
+	hashes      []uint64 // Those of the keys, in order.
+	newRows     []bool   // See findNewRows.
 	// last has the place of the last row with each key that may be repeated.
 	last map[string]int
 }
@@ -90,13 +87,7 @@ func (f *File) check(ctx context.Context) error {
 	stride := max(1, cmp.Or(f.options.RangeBytes, defaultRangeBytes)/samplesPerRange)
 	f.meter.Begin("checking rows", uint64(f.info.Size()))
 	err := f.each(ctx, f.meter.Add, func(r row) error {
-		if len(hashes) == 0 || bytes.Compare(r.key, f.span.Start) < 0 {
-			f.span.Start = r.key
-		}
-		if bytes.Compare(r.key, f.span.End) >= 0 {
-			f.span.End = span.Key(r.key).End
-		}
-		hashes = append(hashes, xxhash.Sum64(r.key))
+		hashes, f.lastPlace = append(hashes, xxhash.Sum64(r.key)), r.place
 		for f.bytes += r.size(); uint64(len(samples)) < f.bytes/stride; {
 			samples = append(samples, r.key)
 		}
@@ -117,9 +108,9 @@ func (f *File) check(ctx context.Context) error {
 	return f.findRepeats(ctx, hashes)
 }
 
-// mayHave reports false for nearly every key that the file lacks.
-func (f *File) mayHave(key []byte) bool {
-	_, found := slices.BinarySearch(f.hashes, xxhash.Sum64(key))
+// hasHash reports whether one of the file's keys has that hash.
+func (f *File) hasHash(hash uint64) bool {
+	_, found := slices.BinarySearch(f.hashes, hash)
 	return found
 }
 

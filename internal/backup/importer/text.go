@@ -33,15 +33,17 @@ func (f *File) text() (io.Reader, error) {
 	case strings.Contains(strings.TrimSpace(start), "\r") && !strings.Contains(start, "\n"):
 		return nil, errCarriageReturns
 	}
-	return &unmarked{in: in}, nil
+	return &unmarked{in: in, quotesEnclose: f.options.Format == CSV && f.options.Quotes != QuotesAreText}, nil
 }
 
-// An unmarked text has no byte order mark at the start of any line. Files that have been joined have one
-// each, and a program that took the mark for text has added a second.
+// An unmarked text has no byte order mark at the start of any record. Files that have been joined have one
+// each, and a program that took the mark for text has added a second. One within a quoted cell is the user's text.
 type unmarked struct {
 	in      *bufio.Reader
 	rest    []byte
 	midLine bool
+	// quoted says that a quoted cell is open, which needs quotesEnclose.
+	quotesEnclose, quoted bool
 }
 
 func (u *unmarked) Read(p []byte) (int, error) {
@@ -51,8 +53,11 @@ func (u *unmarked) Read(p []byte) (int, error) {
 		if err != nil && !long && (len(line) == 0 || !errors.Is(err, io.EOF)) {
 			return 0, err
 		}
-		if !u.midLine {
+		if !u.midLine && !u.quoted {
 			line = bytes.TrimLeft(line, byteOrderMark)
+		}
+		if u.quotesEnclose && bytes.Count(line, []byte{'"'})%2 == 1 {
+			u.quoted = !u.quoted
 		}
 		u.rest, u.midLine = line, long
 	}

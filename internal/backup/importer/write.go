@@ -3,15 +3,19 @@ package importer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/tikv/client-go/v2/txnkv"
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -39,18 +43,9 @@ type Result struct {
 }
 
 // Write commits the rows that the cluster does not have yet. So to resume, call it again.
-func (f *File) Write(ctx context.Context, db *txnkv.Client, admin *client.Admin) (Result, error) {
-	if f.options.Existing != Overwrite {
-		err := f.retry(ctx, func() (err error) {
-			f.changed, err = f.changedKeys(ctx, admin)
-			return err
-		})
-		if err == nil && f.options.Existing == "" {
-			err = f.checkHistory(ctx, db)
-		}
-		if err != nil {
-			return Result{}, err
-		}
+func (f *File) Write(ctx context.Context, db *kv.DB, admin *client.Admin) (Result, error) {
+	if err := f.plan(ctx, db, admin); err != nil {
+		return Result{}, err
 	}
 	if len(f.splits) > 0 {
 		f.options.Log.Info("splitting and scattering", "ranges", len(f.splits)+1)
@@ -64,7 +59,7 @@ func (f *File) Write(ctx context.Context, db *txnkv.Client, admin *client.Admin)
 	for i := range counts {
 		group.Go(func() error {
 			for batch := range batches {
-				if err := f.retry(ctx, func() error { return f.commit(ctx, db, batch, &counts[i]) }); err != nil {
+				if err := f.commit(ctx, db, batch, &counts[i]); err != nil {
 					return fmt.Errorf("writing the rows from %s: %w", f.describe(batch[0].place), err)
 				}
 				f.meter.Add(sizeOf(batch))
@@ -108,6 +103,9 @@ func (f *File) eachBatch(ctx context.Context, visit func([]row) error) (supersed
 		return visit(whole)
 	}
 	err = f.each(ctx, func(uint64) {}, func(r row) error {
+		if r.place > f.lastPlace {
+			return errFileChanged
+		}
 		if r.place < f.last[string(r.key)] {
 			superseded++
 			f.meter.Add(r.size())
@@ -128,52 +126,90 @@ func (f *File) retry(ctx context.Context, step func() error) error {
 	began := time.Now()
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
 		err := step()
-		if err == nil || time.Since(began) > patience || !sleep.For(ctx, pause) {
+		final := err == nil || errors.Is(err, ErrUndecided) || errors.Is(err, ErrOldStore)
+		if final || time.Since(began) > patience || !sleep.For(ctx, pause) {
 			return err
 		}
 		f.options.Log.Warn("trying again", "err", err)
 	}
 }
 
-// commit writes the rows that the cluster is to get, and counts them if it succeeds. Its read waits for
-// the outcome of any earlier attempt, so a row enters the feed once even if that outcome was never heard.
-func (f *File) commit(ctx context.Context, db *txnkv.Client, batch []row, count *Result) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	txn, err := db.Begin()
+// commit writes the rows that the cluster is to get, and counts them if it succeeds. The reads of each attempt wait for
+// the outcome of the earlier ones, so a row enters the feed once even if that outcome was never heard.
+func (f *File) commit(ctx context.Context, db *kv.DB, batch []row, count *Result) error {
+	var unheard *kv.Txn // An attempt that may have committed.
+	return f.retry(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		txn, err := db.Begin(ctx)
+		if err != nil {
+			return err
+		}
+		next := *count
+		rows, err := f.choose(ctx, db, txn, batch, &next)
+		if err == nil && unheard != nil && len(rows) > 0 && f.options.Existing != Overwrite {
+			_, err = unheard.BatchGet(ctx, keysOf(rows)...) // A store refuses this if it may have forgotten a deletion since.
+		}
+		if err != nil {
+			return err
+		}
+		unheard = nil // It has not written these rows.
+		if err = put(ctx, db, txn.Start(), rows); err == nil {
+			*count = next
+		} else if tikverr.IsErrorUndetermined(err) {
+			unheard = txn
+		}
+		return err
+	})
+}
+
+// choose returns the rows of a batch that are to be written as of the start of txn, and counts them all.
+func (f *File) choose(ctx context.Context, db *kv.DB, txn *kv.Txn, batch []row, count *Result) ([]row, error) {
+	held, err := txn.BatchGet(ctx, keysOf(batch)...)
+	if err != nil {
+		return nil, err
+	}
+	var rows []row
+	for _, r := range batch {
+		switch old, ok := held[string(r.key)]; {
+		case bytes.Equal(old, r.value):
+			count.Unchanged++
+			continue
+		case f.options.Existing != Overwrite && (ok || !f.newRows[r.place]):
+			count.Kept++
+			continue
+		case ok:
+			count.Replaced++
+		}
+		rows = append(rows, r)
+	}
+	if f.options.Existing != Overwrite && len(rows) > 0 {
+		deleted, err := oldestChanges(ctx, db, txn.Start(), rows)
+		if err != nil {
+			return nil, err
+		}
+		count.Kept += uint64(len(deleted))
+		rows = slices.DeleteFunc(rows, func(r row) bool { return deleted[string(r.key)] != 0 })
+	}
+	count.Written += uint64(len(rows))
+	return rows, nil
+}
+
+// put commits rows, unless one of their keys has had a commit since start.
+func put(ctx context.Context, db *kv.DB, start kv.Timestamp, rows []row) error {
+	txn, err := db.TiKV().Begin(tikv.WithStartTS(uint64(start)))
 	if err != nil {
 		return err
 	}
 	// The client commits all keys but the first in the background. Waiting for it bounds the locks that are held.
 	var background sync.WaitGroup
+	defer background.Wait()
 	defer func() { _ = txn.Rollback() }() // This does nothing after Commit.
 	txn.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { background.Add(1) }, Post: background.Done})
-	held, err := txn.BatchGet(ctx, keysOf(batch))
-	if err != nil {
-		return err
-	}
-	next := *count
-	for _, r := range batch {
-		switch old, ok := held[string(r.key)]; {
-		case bytes.Equal(old.Value, r.value):
-			next.Unchanged++
-			continue
-		case f.options.Existing != Overwrite && (ok || f.changed[string(r.key)]):
-			next.Kept++
-			continue
-		case ok:
-			next.Replaced++
-		}
-		next.Written++
+	for _, r := range rows {
 		if err := txn.Set(r.key, r.value); err != nil {
 			return err
 		}
 	}
-	err = txn.Commit(ctx)
-	background.Wait()
-	if err != nil {
-		return err
-	}
-	*count = next
-	return nil
+	return txn.Commit(ctx)
 }

@@ -25,14 +25,14 @@ func TestAnImportThatIsResumedAndLosesAStorePutsEachRowInTheFeedOnce(t *testing.
 	f, err := open(t, content.String(), Options{Format: JSONLines, KeepLast: true, RangeBytes: 256 << 10})
 	must(t, err)
 
-	c := clustertest.Start(t, cluster.Config{Captures: 1})
-	db, err := kv.Open(t.Context(), kv.Config{Control: c.ControlAddrs()})
+	c := clustertest.Start(t, cluster.Config{})
+	db, err := kv.Connect(t.Context(), kv.Config{Control: c.ControlAddrs()})
 	must(t, err)
 	defer db.Close()
 	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
 	must(t, err)
 	defer admin.Close()
-	before, err := db.Begin()
+	before, err := db.TiKV().Begin()
 	must(t, err)
 
 	// An earlier run got as far as these rows.
@@ -48,7 +48,7 @@ func TestAnImportThatIsResumedAndLosesAStorePutsEachRowInTheFeedOnce(t *testing.
 		r, err = f.Write(t.Context(), db, admin)
 	}()
 	for sleep.For(running, time.Millisecond) {
-		if txn, err := db.Begin(); err != nil {
+		if txn, err := db.TiKV().Begin(); err != nil {
 			continue
 		} else if _, err := txn.Get(running, []byte("p/000000")); err == nil {
 			break
@@ -61,7 +61,7 @@ func TestAnImportThatIsResumedAndLosesAStorePutsEachRowInTheFeedOnce(t *testing.
 		t.Errorf("the resumed import gave %+v", r)
 	}
 
-	after, err := db.Begin()
+	after, err := db.TiKV().Begin()
 	must(t, err)
 	var n int
 	held, err := after.Iter([]byte("p/"), []byte("p0"))
