@@ -46,6 +46,12 @@ func decodeConsumer(c *pb.FeedConsumer) Consumer {
 	}
 }
 
+// Reach returns once a capture node has answered. Unlike the other calls, it needs nothing of control or the stores.
+func (c *Client) Reach(ctx context.Context) error {
+	_, err := call(ctx, c, pb.FeedClient.Describe, &pb.FeedDescribeRequest{})
+	return err
+}
+
 // Now returns a fresh timestamp, above every commit acknowledged before the call. On a demoted cluster it returns the end of its history.
 func (c *Client) Now(ctx context.Context) (Timestamp, error) {
 	reply, err := call(ctx, c, pb.FeedClient.Now, &pb.FeedNowRequest{})

@@ -73,5 +73,5 @@ Both are mended, with the same limit and workload. We nearly stopped there. But 
 
 We repeated the whole check at 3e56d612, with 64,406 commits and 322 faults. No answer was wrong, and ten of the twelve parts passed.
 
-- **In the switchover, one `rangefeed tail` gave up at its start,** while two control nodes were restarting in turn. It said that no capture node answered, though the nodes were up and waiting for control. That message misleads, and is unchanged.
+- **In the switchover, one `rangefeed tail` gave up at its start,** while two control nodes were restarting in turn. It said that no capture node answered, though the nodes were up and waiting for control. [It now waits](bugs/readers-gave-up-too-soon.md).
 - **The upgrade after a crash never began,** because a control node of `ee6a5eae` died while the drill had it frozen. The shell that had started the drill ended at about that time, which sends frozen processes SIGHUP. With its shell kept alive, that part passed.

@@ -13,8 +13,12 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 )
 
-// captureTimeout is how long a verb tries to reach a capture node.
-const captureTimeout = 5 * time.Second
+const (
+	// captureTimeout is how long a verb tries to reach a capture node.
+	captureTimeout = 5 * time.Second
+	// oracleTimeout is how long it then waits for control, unless it follows the feed.
+	oracleTimeout = 30 * time.Second
+)
 
 // feedFlags are the flags of every verb that talks to the capture nodes.
 type feedFlags struct {
@@ -26,8 +30,21 @@ func newFeedFlags(cmd *cobra.Command) feedFlags {
 	return feedFlags{capture: captureFlag(cmd), certs: certsFlag(cmd)}
 }
 
-// run calls verb with a client that has reached a capture node.
+// run calls verb with a client that has reached control through a capture node.
 func (f feedFlags) run(cmd *cobra.Command, verb func(*client.Client) error) error {
+	return f.follow(cmd, func(c *client.Client) error {
+		ctx, cancel := context.WithTimeoutCause(cmd.Context(), oracleTimeout,
+			errors.New("a capture node answers, but gets no timestamp from control (see `rangefeed status`)"))
+		defer cancel()
+		if _, err := c.Now(ctx); err != nil {
+			return err
+		}
+		return verb(c)
+	})
+}
+
+// follow calls verb with a client that has reached a capture node. The verb waits for the rest of the cluster itself.
+func (f feedFlags) follow(cmd *cobra.Command, verb func(*client.Client) error) error {
 	c, err := client.New(client.Config{Addresses: *f.capture, Certs: *f.certs, Log: slog.Default()})
 	if err != nil {
 		return err
@@ -36,7 +53,7 @@ func (f feedFlags) run(cmd *cobra.Command, verb func(*client.Client) error) erro
 	ctx, cancel := context.WithTimeoutCause(cmd.Context(), captureTimeout,
 		errors.New("no capture node answered (is `rangefeed up` running, and is --capture right?)"))
 	defer cancel()
-	if _, err := c.Now(ctx); err != nil {
+	if err := c.Reach(ctx); err != nil {
 		return err
 	}
 	return verb(c)

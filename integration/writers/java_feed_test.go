@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -137,6 +138,7 @@ func TestJavasFeedChecksWhatNodesSend(t *testing.T) {
 		"a late change":          {[]string{checkpoint(15) + change(15)}, "/", "15/0 broken_feed"},
 		"a line that is no JSON": {[]string{"{\n"}, "/", "broken_feed"},
 		"a change that is gone":  {[]string{change(11), change(12)}, "/ 5/h5", "11 history_diverged"},
+		"a proxy's 408 and 429":  {[]string{change(11), "408", "429", change(11) + `{"type":"end"}` + "\n"}, "/ 5/h5 5/h5 5/h5", "11 end"},
 		"an error":               {[]string{`{"type":"error","code":"resume_too_old","message":"gone"}` + "\n"}, "/", "resume_too_old"},
 	} {
 		var positions, given []string
@@ -168,6 +170,8 @@ func (f follower) hear(script []string) (positions, given []string) {
 		reply, scripted := <-replies
 		if !scripted {
 			w.WriteHeader(http.StatusNotFound)
+		} else if status, err := strconv.Atoi(reply); err == nil {
+			w.WriteHeader(status)
 		}
 		_, _ = io.WriteString(w, reply)
 	}))

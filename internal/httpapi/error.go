@@ -126,9 +126,11 @@ func write(w http.ResponseWriter, status int, v any) {
 // http.ResponseWriter.
 func (e *Error) Response() *http.Response {
 	body, _ := json.Marshal(errorBody{e}) // Strings always encode.
+	header := UncachedHeader()
+	header.Set("Content-Type", "application/json")
 	return &http.Response{
 		StatusCode: e.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
-		Header:        http.Header{"Content-Type": {"application/json"}},
+		Header:        header,
 		ContentLength: int64(len(body)),
 		Body:          io.NopCloser(bytes.NewReader(body)),
 	}

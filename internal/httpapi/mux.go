@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"maps"
 	"net/http"
 	"path"
 	"strings"
@@ -66,6 +67,18 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Allow", allow)
 	WriteError(w, Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "%s takes %s, not %s", r.URL.Path, allow, r.Method))
 }
+
+// Uncached keeps every reply of h out of caches. Each server's outermost handler goes through it, since a proxy
+// may otherwise keep an answer, or a refusal, for as long as it likes.
+func Uncached(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		maps.Copy(w.Header(), UncachedHeader())
+		h.ServeHTTP(w, r)
+	})
+}
+
+// UncachedHeader returns the header with which to begin a reply that no server sends.
+func UncachedHeader() http.Header { return http.Header{"Cache-Control": {"no-store"}} }
 
 // FromBrowser reports whether r bears a browser's marks. A page cannot leave
 // them off any request that changes something.

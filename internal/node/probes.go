@@ -63,7 +63,7 @@ func (n *Node) answerStranger(c net.Conn) {
 	default:
 		const ok = "ok\n"
 		reply := http.Response{
-			StatusCode: http.StatusOK, ProtoMajor: 1, ProtoMinor: 1, Request: r, Close: true,
+			StatusCode: http.StatusOK, ProtoMajor: 1, ProtoMinor: 1, Request: r, Close: true, Header: httpapi.UncachedHeader(),
 			ContentLength: int64(len(ok)), Body: io.NopCloser(strings.NewReader(ok)),
 		}
 		_ = reply.Write(c) // The connection is closed either way.

@@ -28,3 +28,21 @@ func TestACallerWithoutACertificateGetsTheProbesAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReplyMayBeCached(t *testing.T) {
+	n, ca := startTLS(t, Limits{})
+	n.SetReady(true)
+	admin := ca.Dir(certs.Admin, "ada").ClientConfig()
+	for caller, config := range map[string]*tls.Config{"an admin": admin, "a writer": ca.Dir(certs.Writer, "w").ClientConfig(), "a stranger": {RootCAs: admin.RootCAs}} {
+		web := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+		for _, path := range []string{"/livez", "/healthz", "/metrics", "/nowhere"} {
+			resp, err := web.Get("https://" + n.Addr + path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if resp.Body.Close(); resp.Header.Get("Cache-Control") != "no-store" {
+				t.Errorf("a cache may keep the %s that %s gets at %s", resp.Status, caller, path)
+			}
+		}
+	}
+}

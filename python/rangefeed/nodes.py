@@ -111,9 +111,10 @@ def keep_alive(stream: socket.socket) -> None:
 
 def failure(status: int, body: bytes) -> Exception:
     """Returns the error for a reply other than 200: a refusal, or a transient one."""
+    final = status < 500 and status not in (http.client.REQUEST_TIMEOUT, http.client.TOO_MANY_REQUESTS)
     try:
         error = json.loads(body)["error"]
-        return refusal(error) if status < 500 else http.client.HTTPException(error["message"])
+        return refusal(error) if final else http.client.HTTPException(error["message"])
     except UNREADABLE:  # It may be a proxy's.
         text = body[:200].decode(errors="replace")
-        return Refused("unknown", text) if status < 500 else http.client.HTTPException(text)
+        return Refused("unknown", text) if final else http.client.HTTPException(text)

@@ -123,7 +123,6 @@ func (h *httpWire) begin(r *request, history string) error {
 	if r.newConsumer {
 		h.w.Header().Set("Rangefeed-New-Consumer", "true")
 	}
-	h.w.Header().Set("Cache-Control", "no-store")
 	if r.headOnly {
 		return errHeadOnly
 	}

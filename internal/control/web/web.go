@@ -117,7 +117,6 @@ func (p *Page) serveOverview(w http.ResponseWriter, r *http.Request) error {
 	case <-r.Context().Done():
 		return r.Context().Err()
 	}
-	w.Header().Set("Cache-Control", "no-store")
 	httpapi.WriteJSON(w, <-reply)
 	return nil
 }

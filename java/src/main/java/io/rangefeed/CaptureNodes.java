@@ -20,6 +20,7 @@ final class CaptureNodes {
   private static final System.Logger LOG = System.getLogger("io.rangefeed");
   /** A node that sends nothing for SILENCE_MS is left, and the next gets twice as long. */
   private static final int SILENCE_MS = 2_000, MAX_SILENCE_MS = 32_000, MS_BETWEEN_WARNINGS = 10_000, MAX_ERROR_BYTES = 1 << 20;
+  private static final int TOO_MANY_REQUESTS = 429;
 
   private final List<String> addresses;
   /** Null without TLS. */
@@ -88,6 +89,12 @@ final class CaptureNodes {
     return connection;
   }
 
+  /** Reports whether a later try may get another status. Only a proxy answers 408 or 429. */
+  private static boolean mayPass(int status) {
+    return status < HttpURLConnection.HTTP_OK || status >= HttpURLConnection.HTTP_INTERNAL_ERROR
+        || status == HttpURLConnection.HTTP_CLIENT_TIMEOUT || status == TOO_MANY_REQUESTS;
+  }
+
   /** Returns the count of deletions that a refusal asks for, and throws any other refusal. */
   private static long deletionsIn(HttpURLConnection reply) throws IOException, FeedException {
     int status = reply.getResponseCode();
@@ -95,7 +102,7 @@ final class CaptureNodes {
     try (InputStream body = reply.getErrorStream()) {
       byte[] bytes = body == null ? new byte[0] : body.readNBytes(MAX_ERROR_BYTES);
       text = new String(bytes, StandardCharsets.UTF_8);
-      if (status < HttpURLConnection.HTTP_OK || status >= HttpURLConnection.HTTP_INTERNAL_ERROR || bytes.length < reply.getContentLength()) {
+      if (mayPass(status) || bytes.length < reply.getContentLength()) {
         throw new IOException("status " + status + ": " + text.strip());
       }
     }
