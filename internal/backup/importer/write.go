@@ -203,7 +203,6 @@ func put(ctx context.Context, db *kv.DB, start kv.Timestamp, rows []row) error {
 	}
 	// The client commits all keys but the first in the background. Waiting for it bounds the locks that are held.
 	var background sync.WaitGroup
-	defer background.Wait()
 	defer func() { _ = txn.Rollback() }() // This does nothing after Commit.
 	txn.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { background.Add(1) }, Post: background.Done})
 	for _, r := range rows {
@@ -211,5 +210,7 @@ func put(ctx context.Context, db *kv.DB, start kv.Timestamp, rows []row) error {
 			return err
 		}
 	}
-	return txn.Commit(ctx)
+	err = txn.Commit(ctx)
+	background.Wait()
+	return err
 }
