@@ -91,21 +91,18 @@ func TestHostedPostgres(t *testing.T) {
 	})
 
 	t.Run("RowThatIsTooWideFitsOnceColumnsAreDropped", func(t *testing.T) {
-		const kept = 150
+		const kept = 300
 		var columns, fields, drops []string
-		for i := range 200 {
+		for i := range 400 {
 			columns, fields = append(columns, fmt.Sprintf("c%d: text", i)), append(fields, fmt.Sprintf(`"c%d":"Los Banos, California X"`, i))
 			drops = append(drops, fmt.Sprint("--drop=wide.c", i))
 		}
-		write := func(version string) {
-			must(t, l.commit(t.Context(), map[string]string{"wide/1": "{" + strings.ReplaceAll(strings.Join(fields, ","), "X", version) + "}"}))
-		}
-		write("1")
-		typed(t, "wide", "", strings.Join(columns, ", "), "--history").expectExit(t, 0, "")
-		write("2")
-		typed(t, "wide", "", strings.Join(columns, ", "), "--history").expectExit(t, 1, "give --drop TABLE.COLUMN for each")
-		typed(t, "wide", "", strings.Join(columns[:kept], ", "), append(drops[kept:], "--history")...).expectExit(t, 0, "")
-		expectCount(t, `wide_changes WHERE c0 LIKE '%2' AND before_c0 LIKE '%1'`, 1)
+		must(t, l.commit(t.Context(), map[string]string{"wide/1": `{"c0":"Reno"}`}))
+		typed(t, "wide", "", strings.Join(columns, ", ")).expectExit(t, 0, "")
+		must(t, l.commit(t.Context(), map[string]string{"wide/1": "{" + strings.Join(fields, ",") + "}"}))
+		typed(t, "wide", "", strings.Join(columns, ", ")).expectExit(t, 1, "give --drop TABLE.COLUMN for each")
+		typed(t, "wide", "", strings.Join(columns[:kept], ", "), drops[kept:]...).expectExit(t, 0, "")
+		expectCount(t, `wide WHERE c0 LIKE 'Los Banos%' AND c299 = c0`, 1)
 	})
 
 	t.Run("DateInTheYearZero", func(t *testing.T) {

@@ -161,3 +161,24 @@ func TestTheWidestHistoryThatIsAcceptedTakesAnUpdate(t *testing.T) {
 	}
 	must(t, b.check(`SELECT count(before_f0) FROM loads_changes`, "1"))
 }
+
+func TestATriggerThatAltersAPreviousValueIsNoticedBeforeItsCommit(t *testing.T) {
+	b := startBooks(t)
+	const loads = `loads: {prefix: load/, columns: {miles: bigint}}`
+	adding := func(miles int) {
+		_, err := connect(t, b.url).Exec(t.Context(), fmt.Sprintf(`
+			CREATE OR REPLACE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.before_miles = NEW.before_miles + %d; RETURN NEW; END';
+			CREATE OR REPLACE TRIGGER meddle BEFORE INSERT ON loads_changes FOR EACH ROW EXECUTE FUNCTION meddle()`, miles))
+		must(t, err)
+	}
+	b.commit(t, "load/1", `{"miles":10}`)
+	b.run(loads).exits(0, "")
+	b.awaitNextSecond(t)
+	adding(1)
+	b.commit(t, "load/1", `{"miles":15}`, "load/2", `{"miles":100}`)
+	b.commit(t, "load/2", "")
+	b.run(loads).exits(1, "has skipped or altered the write")
+	adding(0)
+	b.run(loads).exits(0, "")
+	must(t, b.check(`SELECT sum(coalesce(miles, 0) - coalesce(before_miles, 0)) FROM books_closed_periods, loads_in_period(period_end)`, "5"))
+}

@@ -134,6 +134,40 @@ func (w *writer) readBack(batch *pgconn.Batch, round []entry) (reads bool) {
 	return reads
 }
 
+// readBackPrevious adds to a round's batch the comparison of the history's previous values with the rows as they are now.
+func (w *writer) readBackPrevious(ctx context.Context, batch *pgconn.Batch, round []entry) error {
+	for _, t := range w.d.tables {
+		var changes []*entry
+		for i := 0; i < len(round) && w.scrutinyOf(t).changesMeddled; i++ {
+			if e := &round[i]; e.table == t && !e.Row && e.next == 0 {
+				changes = append(changes, e)
+			}
+		}
+		if len(changes) == 0 {
+			continue
+		}
+		versions := []column{t.key, tsColumn}
+		previous := slices.DeleteFunc(t.changeColumns(), func(c column) bool { return c.previous == "" })
+		digest := func(columnName func(column) string) string {
+			return fmt.Sprintf(`encode(sha256(string_agg(sha256(convert_to(ROW(%s)::text, 'UTF8')), '' ORDER BY c.key)), 'hex')`,
+				list(previous, func(c column) string { return "r." + quote(columnName(c)) }))
+		}
+		var first pgconn.Batch
+		first.ExecParams(`SAVEPOINT chunk`, nil, nil, nil, nil)
+		statement{fmt.Sprintf(`SELECT %s FROM %s LEFT JOIN LATERAL (SELECT * FROM %s WHERE key = c.key LIMIT 1) r ON true`,
+			digest(func(c column) string { return c.previous }), input(versions), t.rows), versions}.queue(&first, changes, nil)
+		first.ExecParams(`RELEASE chunk`, nil, nil, nil, nil)
+		results, err := w.conn.PgConn().ExecBatch(ctx, &first).ReadAll()
+		if err != nil {
+			return err
+		}
+		statement{fmt.Sprintf(`SELECT (%s IS DISTINCT FROM %s)::int AS %s FROM %s JOIN %s r USING (key, ts) WHERE r.ts BETWEEN %d AND %d`,
+			digest(ownName), literal(string(results[1].Rows[0][0])), amissField, input(versions), t.changes,
+			slices.MinFunc(changes, byTS).TS, slices.MaxFunc(changes, byTS).TS), versions}.queue(batch, changes, nil)
+	}
+	return nil
+}
+
 // notPut counts the entries that differ from their rows.
 func (t *table) notPut(timed bool) statement {
 	columns := t.rowColumns()
