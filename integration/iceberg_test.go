@@ -4,7 +4,6 @@ package integration
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"strings"
 	"testing"
 
@@ -39,10 +38,6 @@ func (icebergSystem) deadLetters(testing.TB, string, string) []string { return n
 
 func (s icebergSystem) read(t testing.TB, name string) contents {
 	rows := map[string]string{}
-	var table json.RawMessage
-	if must(t, s.Call("/"+name+"/tables/kv", "", &table)); !strings.Contains(string(table), `"rangefeed.commit"`) {
-		return contents{rows: rows} // Queries fail until the first load is in.
-	}
 	for _, line := range s.ClickHouse(t, name, "kv", "SELECT hex(key_bytes), hex(coalesce(value, value_text, value_bytes)) FROM t") {
 		keyText, valueText, _ := strings.Cut(line, "\t")
 		key, keyErr := hex.DecodeString(keyText)

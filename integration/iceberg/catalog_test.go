@@ -8,12 +8,15 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/iceberg"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -57,13 +60,15 @@ func TestSeaweedFS(t *testing.T) {
 	}
 	run("FinishesWhatAKilledSinkHasAskedFor", hangUps)
 	run("RefusesSomeNamesForGood", refusedNames)
+	run("NeverShowsANewTableAsEmpty", newTables)
+	run("NeverShowsATagForAnExpiredTime", tagBeforeAnExpiry)
 	run("HasLeftANamespaceHalfMade", halfMadeNamespace)
 }
 
 func hangUps(t *testing.T, c *outside.Iceberg) {
 	const tries = 60
 	for i := range tries {
-		target := []string{"/namespaces", "/namespaces", "/tables"}[i%3]
+		target := []string{"/namespaces", "/tables", "/namespaces", "/tables/kv"}[i%4]
 		_ = commitOnce(t, c, fmt.Sprint("killed", i), transportFunc(func(r *http.Request) (*http.Response, error) {
 			if r.Method != http.MethodPost || !strings.HasSuffix(r.URL.Path, target) {
 				return http.DefaultTransport.RoundTrip(r)
@@ -101,4 +106,94 @@ func halfMadeNamespace(t *testing.T, c *outside.Iceberg) {
 	}
 	c.Shell(t, "fs.rm "+directory)
 	must(t, commitOrStop(t, c, "half"))
+}
+
+type snapshotID struct {
+	ID int64 `json:"snapshot-id"`
+}
+
+type tableState struct {
+	Refs    map[string]snapshotID
+	History []snapshotID `json:"snapshot-log"`
+}
+
+// watching looks at the table kv after each request that may have changed it, once it exists.
+func watching(t *testing.T, c *outside.Iceberg, namespace string, look func(tableState)) http.RoundTripper {
+	return transportFunc(func(r *http.Request) (*http.Response, error) {
+		response, err := http.DefaultTransport.RoundTrip(r)
+		if r.Method == http.MethodPost {
+			var table struct{ Metadata tableState }
+			if err := c.Call("/"+namespace+"/tables/kv", "", &table); err == nil {
+				look(table.Metadata)
+			} else if !strings.Contains(err.Error(), "404 Not Found") {
+				t.Error(err)
+			}
+		}
+		return response, err
+	})
+}
+
+func newTables(t *testing.T, c *outside.Iceberg) {
+	var answers []error
+	must(t, commitOnce(t, c, "fresh", watching(t, c, "fresh", func(tableState) {
+		if len(answers) == 0 {
+			_, err := c.AskClickHouse(t, "fresh", "kv", "SELECT count(*) FROM t")
+			answers = append(answers, err)
+		}
+	})))
+	if !strings.Contains(fmt.Sprint(answers), "still-being-loaded") {
+		t.Errorf("a query of the new table ends with %v", answers)
+	}
+	same(t, c.ClickHouse(t, "fresh", "kv", "SELECT count(*) FROM t"), "0")
+}
+
+func tagBeforeAnExpiry(t *testing.T, c *outside.Iceberg) {
+	var last tableState
+	var all []snapshotID
+	watch := watching(t, c, "tagged", func(now tableState) {
+		if last = now; !slices.Contains(all, now.Refs["main"]) {
+			all = append(all, now.Refs["main"])
+		}
+		if !slices.Equal(now.History, all[max(0, len(all)-len(now.History)):]) {
+			t.Errorf("the history %v has a gap, since the snapshots were %v", now.History, all)
+		}
+	})
+	must(t, commitOnce(t, c, "tagged", watch))
+	tagged := last.Refs["main"]
+	must(t, c.Call("/tagged/tables/kv", tagging("january", tagged), new(any)))
+	for range 4 {
+		must(t, commitOnce(t, c, "tagged", watch))
+	}
+	if last.Refs["january"] != tagged || len(last.History) != 2 {
+		t.Errorf("the table ends as %v, want two snapshots and the tag of %v", last, tagged)
+	}
+}
+
+func tagging(name string, s snapshotID) string {
+	return fmt.Sprintf(`{"updates":[{"action":"set-snapshot-ref","type":"tag","ref-name":%q,"snapshot-id":%d}]}`, name, s.ID)
+}
+
+func TestATagThatRacesWithACommitIsKept(t *testing.T) {
+	if knownbug.Expected(t, "SeaweedFS 4.18 can lose an Iceberg tag that races with a commit", "has accepted the tag") {
+		return
+	}
+	c := outside.StartIceberg(t)
+	must(t, commitOnce(t, c, "raced", nil))
+	var table struct{ Metadata tableState }
+	must(t, c.Call("/raced/tables/kv", "", &table))
+	for i := range 100 {
+		name, refused := fmt.Sprint("tag", i), make(chan error, 1)
+		race := sync.OnceFunc(func() { refused <- c.Call("/raced/tables/kv", tagging(name, table.Metadata.Refs["main"]), new(any)) })
+		_ = commitOnce(t, c, "raced", transportFunc(func(r *http.Request) (*http.Response, error) { // A sink would try again.
+			if r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, "/kv") {
+				go race()
+			}
+			return http.DefaultTransport.RoundTrip(r)
+		}))
+		race()
+		must(t, c.Call("/raced/tables/kv", "", &table))
+		if <-refused == nil && table.Metadata.Refs[name].ID == 0 {
+			t.Fatalf("the catalog has accepted the tag %s, and lost it", name)
+		}
+	}
 }

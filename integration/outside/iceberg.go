@@ -100,10 +100,19 @@ func (c *Iceberg) ReaderEnv() []string {
 // ClickHouse runs a query in which t is a table's current snapshot. It returns the rows, with tabs between the columns.
 func (c *Iceberg) ClickHouse(t testing.TB, namespace, table, query string) []string {
 	t.Helper()
+	rows, err := c.AskClickHouse(t, namespace, table, query)
+	must(t, err)
+	return rows
+}
+
+// AskClickHouse is ClickHouse for a query that may fail.
+func (c *Iceberg) AskClickHouse(t testing.TB, namespace, table, query string) ([]string, error) {
 	var loaded struct {
 		Location string `json:"metadata-location"`
 	}
-	must(t, c.Call("/"+namespace+"/tables/"+table, "", &loaded))
+	if err := c.Call("/"+namespace+"/tables/"+table, "", &loaded); err != nil {
+		return nil, err
+	}
 	root, file, _ := strings.Cut(strings.TrimPrefix(loaded.Location, "s3:/"), "/metadata/")
 	from := fmt.Sprintf("FROM icebergS3('%s%s/', '%s', '%s', SETTINGS iceberg_metadata_file_path = 'metadata/%s')", c.S3, root, s3Key, s3Secret, file)
 	cmd := exec.Command(Fetched("iceberg", "bin", "python"), "-m", "chdb", strings.ReplaceAll(query, "FROM t", from), "TSVRaw")
@@ -111,7 +120,7 @@ func (c *Iceberg) ClickHouse(t testing.TB, namespace, table, query string) []str
 	cmd.Dir, cmd.Env, cmd.Stderr = t.TempDir(), c.ReaderEnv(), &stderr
 	out, err := cmd.Output()
 	if err != nil {
-		t.Fatalf("%s: %v\n%s", query, err, &stderr)
+		return nil, fmt.Errorf("%s: %w\n%s", query, err, &stderr)
 	}
-	return strings.FieldsFunc(string(out), func(r rune) bool { return r == '\n' })
+	return strings.FieldsFunc(string(out), func(r rune) bool { return r == '\n' }), nil
 }

@@ -6,6 +6,6 @@
 
 **Cause.** That catalog does not cut a table's history where a snapshot is removed.
 
-**Fix.** When the catalog's answer shows such a gap, the sink removes the tagged snapshot and adds it again outside the history, in one update. The gap is open between those two updates. Keeping the next snapshot listed without its files would close it, but users could then tag a state that is gone.
+**Fix.** When the catalog's answer shows such a gap, the sink removes the tagged snapshot and adds it again outside the history, in one update. That left the gap open between two updates, so on SeaweedFS, which the sink knows by its metadata files, it now does both in one. To do so everywhere would change a tag's `committed_at` for nothing. Keeping the next snapshot listed without its files would close the gap too, but users could then tag a state that is gone.
 
-**Test.** `TestSpark/ReadsAnEarlierStateRightlyOrNotAtAll`.
+**Test.** `TestSpark/ReadsAnEarlierStateRightlyOrNotAtAll` and `TestSeaweedFS/NeverShowsATagForAnExpiredTime`.

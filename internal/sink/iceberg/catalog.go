@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -24,8 +23,6 @@ import (
 	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/rangefeed/rangefeed/internal/objects"
-	"github.com/rangefeed/rangefeed/internal/sink"
-	"github.com/rangefeed/rangefeed/internal/sink/parquet"
 )
 
 const (
@@ -33,8 +30,6 @@ const (
 	// paddingBytes of white space follow the JSON of each request. SeaweedFS abandons its work halfway when a client hangs up,
 	// which can spoil a namespace for good. But it watches for that only once it has read a whole body, and it stops reading after the JSON.
 	paddingBytes = 8 << 10
-	// A namespace that is still half made after so many tries, a second apart, is not being made by another partition.
-	maxHalfMadeTries = 10
 )
 
 // A catalog is one namespace of an Iceberg REST catalog. It is safe for concurrent use.
@@ -160,44 +155,6 @@ func (c *catalog) place() string {
 	u, _ := url.Parse(c.tables()) // Requests have been made to it.
 	u.User = nil
 	return u.String() + " " + c.cfg.Warehouse
-}
-
-func (c *catalog) ensureNamespace(ctx context.Context) (err error) {
-	for range maxHalfMadeTries {
-		if err = c.call(ctx, c.base+"/namespaces/"+c.namespace, nil, &object{}); hasStatus(err, http.StatusNotFound) {
-			err = c.call(ctx, c.base+"/namespaces", object{"namespace": strings.Split(c.cfg.Namespace, ".")}, &object{})
-		}
-		if !isHalfMade(err) {
-			return err
-		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return sink.Fatal(fmt.Errorf("%w; SeaweedFS has left the namespace half made, and its catalog can neither finish nor drop it, "+
-		"so run fs.rm /buckets/%s/%s in weed shell, or choose another --namespace", err, c.cfg.Prefix, c.cfg.Namespace))
-}
-
-// ensure loads a table, and first creates it and the namespace if need be.
-func (c *catalog) ensure(ctx context.Context, name string, fields []parquet.Field, owner string) (*loaded, error) {
-	if t, err := c.load(ctx, name); t != nil || err != nil {
-		return t, err
-	}
-	if err := c.ensureNamespace(ctx); err != nil && !isConflict(err) {
-		return nil, err
-	}
-	fields = slices.Clone(fields)
-	for i := range fields {
-		fields[i].ID = i + 1
-	}
-	properties := object{"format-version": "2", ownerProperty: owner}
-	err := c.call(ctx, c.tables(), object{"name": name, "schema": schemaOf(0, fields), "properties": properties}, &object{})
-	if err != nil && !isConflict(err) {
-		return nil, err
-	}
-	return c.mustLoad(ctx, name) // Another partition may just have made it, whatever the answer was.
 }
 
 // reload fails if the table is gone, or if another has taken its name.

@@ -65,6 +65,7 @@ func (c *fakeCatalog) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (c *fakeCatalog) answer(r *http.Request) any {
 	var request struct {
 		Name       string
+		Staged     bool `json:"stage-create"`
 		Schema     schema
 		Properties map[string]string
 		Updates    []struct {
@@ -89,6 +90,8 @@ func (c *fakeCatalog) answer(r *http.Request) any {
 		return http.StatusUnauthorized
 	case r.URL.Path == "/v1/config", r.URL.Path == "/v1/p/namespaces/a\x1fb":
 		return object{"overrides": object{"prefix": "p"}}
+	case request.Staged: // As in some hosted catalogs.
+		return http.StatusBadRequest
 	case r.URL.Path == "/v1/p/namespaces/a\x1fb/tables" && c.tables[request.Name] == nil:
 		t = &loaded{Config: map[string]string{"s3.access-key-id": request.Name, "s3.secret-access-key": "vended", "s3.region": "here"}}
 		m := &t.Metadata

@@ -34,23 +34,24 @@ var disguisedRefusals = map[*regexp.Regexp]string{
 	regexp.MustCompile(`not authorized to`):                                                       "give the sink's account that right",
 }
 
+// isRefusal reports whether an answer says that the request was wrong, or is not in the protocol.
+func isRefusal(err error) bool {
+	answer, ok := errors.AsType[*catalogError](err)
+	return ok && answer.status <= http.StatusNotImplemented &&
+		!hasStatus(err, http.StatusRequestTimeout, http.StatusConflict, http.StatusTooEarly, http.StatusTooManyRequests, http.StatusInternalServerError)
+}
+
 // judge makes a refusal fatal unless the catalog has worked, since a flag is then probably wrong.
 func (d *Destination) judge(err error) error {
-	answer, ok := errors.AsType[*catalogError](err)
-	if !ok || d.worked.Load() {
-		return err
-	}
-	switch answer.status {
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooEarly, http.StatusTooManyRequests:
-	case http.StatusInternalServerError:
+	switch {
+	case d.worked.Load():
+	case isRefusal(err):
+		return sink.Fatal(err)
+	case hasStatus(err, http.StatusInternalServerError):
 		for words, remedy := range disguisedRefusals {
-			if words.MatchString(answer.text) {
+			if words.MatchString(err.Error()) {
 				return sink.Fatal(fmt.Errorf("%w; %s", err, remedy))
 			}
-		}
-	default:
-		if answer.status <= http.StatusNotImplemented {
-			return sink.Fatal(err)
 		}
 	}
 	return err

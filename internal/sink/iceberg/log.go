@@ -35,7 +35,7 @@ func (w *writer) openLog(ctx context.Context, t *loaded) (last record, err error
 // createTables makes those that the catalog lacks.
 func (w *writer) createTables(ctx context.Context) error {
 	if w.progress == nil {
-		t, err := w.catalog.ensure(ctx, w.progressName(), progressFields, w.session.Name)
+		t, err := w.catalog.ensure(ctx, w.progressName(), progressFields, w.session.Name, w.catalog.createEmpty)
 		if err == nil {
 			_, err = w.openLog(ctx, t)
 		}

@@ -136,6 +136,11 @@ func (s *snapshot) commit() uint64 {
 // isLoading reports whether a snapshot stands for a first load that is under way.
 func (s *snapshot) isLoading() bool { return s != nil && s.Summary[loadingProperty] != "" }
 
+// hasList reports whether a snapshot's list of manifests has been written. That of the one that a table is created with has not.
+func (s *snapshot) hasList() bool {
+	return s != nil && !strings.HasSuffix(s.ManifestList, loadingManifest)
+}
+
 func (m *metadata) snapshot(id int64) *snapshot {
 	if i := slices.IndexFunc(m.Snapshots, func(s snapshot) bool { return s.ID == id }); i >= 0 {
 		return &m.Snapshots[i]

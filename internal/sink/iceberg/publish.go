@@ -25,6 +25,10 @@ var loadingView = view{loading: true}
 
 const loadingManifest = dataDirectory + "this-table-is-still-being-loaded.avro" // Among the metadata, SeaweedFS would deny access to such a name.
 
+func loadingSummary() map[string]string {
+	return map[string]string{"operation": "append", loadingProperty: "true"}
+}
+
 // viewOf joins the shares of a table. There is none to show while some partition has yet to load its share, or has other columns.
 // Readers then keep the last snapshot, and never see a table that lacks some rows or a column that is null in some.
 func (r record) viewOf(table string) (v view, whole bool) {
@@ -63,7 +67,7 @@ func (w *writer) publish(ctx context.Context, r record) error {
 		case t.storage == nil:
 		case whole:
 			return w.show(ctx, t.storage, r, v)
-		case t.found.current() == nil:
+		case !t.found.current().hasList():
 			return w.show(ctx, t.storage, r, loadingView)
 		}
 		return nil
@@ -119,7 +123,7 @@ func (w *writer) show(ctx context.Context, s *storage, r record, v view) error {
 // isDue reports whether a table needs a snapshot of a view, and which tags that must mend.
 func (w *writer) isDue(ctx context.Context, s *storage, t *loaded, r record, v view) (mend []tag, due bool, err error) {
 	if err := w.checkOwner(s.table, t); err != nil || v.loading {
-		return nil, t.current() == nil, err
+		return nil, !t.current().hasList(), err
 	}
 	shown := t.current().commit()
 	if shown > r.Number {
@@ -159,7 +163,7 @@ func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r recor
 	if v.Runs, err = s.runsToShow(ctx, m, v); err != nil {
 		return nil, err
 	}
-	next := snapshot{ID: newSnapshotID(), Schema: m.CurrentSchema, Summary: map[string]string{"operation": "append", loadingProperty: "true"}}
+	next := snapshot{ID: newSnapshotID(), Schema: m.CurrentSchema, Summary: loadingSummary()}
 	if !v.loading {
 		declared, err := w.catalog.declare(ctx, s.table, t, v.Fields)
 		if err != nil {
@@ -169,6 +173,14 @@ func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r recor
 		if m.snapshot(r.Snapshot) == nil { // Otherwise the record is being shown once more.
 			next.ID = r.Snapshot
 		}
+	}
+	most := w.cfg.MaxSnapshots
+	if m.replacedColumn(v.Fields) != "" { // Through the new schema, the earlier snapshots would have null there.
+		most = 1
+	}
+	expired := m.expired(time.Now().Add(-w.cfg.Retain), most)
+	if leavesGaps(t.MetadataLocation) {
+		mend = append(mend, m.tagsBefore(expired)...)
 	}
 	c := newChange(m)
 	c.relist(mend)
@@ -187,11 +199,6 @@ func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r recor
 	}
 	next.ManifestList = s.location + list
 
-	most := w.cfg.MaxSnapshots
-	if m.replacedColumn(v.Fields) != "" { // Through the new schema, the earlier snapshots would have null there.
-		most = 1
-	}
-	expired := m.expired(time.Now().Add(-w.cfg.Retain), most)
 	if len(expired)+len(mend) > 0 {
 		next.Summary[basisProperty] = path.Base(t.MetadataLocation)
 	}

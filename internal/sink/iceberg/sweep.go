@@ -127,7 +127,7 @@ func (s sweep) sweepTable(ctx context.Context, in *storage, oldest uint64, neede
 		listed = append(listed, tag.state)
 	}
 	for _, snapshot := range listed {
-		if snapshot.commit() >= oldest {
+		if snapshot.commit() >= oldest || !snapshot.hasList() {
 			continue
 		}
 		if err := in.mark(ctx, snapshot, needed); err != nil {

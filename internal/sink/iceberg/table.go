@@ -81,7 +81,7 @@ func (w *writer) attach(ctx context.Context, t *table, create bool) (err error) 
 	}
 	name, known := catalogName(t.Name), len(w.last.Columns[t.Name]) > 0
 	if create && !known {
-		t.found, err = w.catalog.ensure(ctx, name, t.fields, w.session.Name)
+		t.found, err = w.catalog.ensure(ctx, name, t.fields, w.session.Name, w.catalog.createLoading)
 	} else {
 		t.found, err = w.catalog.load(ctx, name)
 	}

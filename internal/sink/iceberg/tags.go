@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -106,10 +107,28 @@ func (m *metadata) tagsBeforeGap() []tag {
 	for i := len(m.SnapshotLog) - 1; i > 0; i-- {
 		earlier, later := m.snapshot(m.SnapshotLog[i-1].ID), m.snapshot(m.SnapshotLog[i].ID)
 		if earlier != nil && later != nil && earlier.Sequence < later.Sequence && m.snapshot(later.Parent) == nil {
-			return slices.DeleteFunc(m.tags(), func(t tag) bool { return !slices.Contains(m.SnapshotLog[:i], logEntry{t.Snapshot}) })
+			return m.tagsIn(m.SnapshotLog[:i])
 		}
 	}
 	return nil
+}
+
+// leavesGaps knows SeaweedFS by its metadata files, so that a tag leaves the history in the very update that would make a gap.
+// It only saves time: tagsBeforeGap finds any catalog's gap. Elsewhere a tag keeps the time of its snapshot.
+var leavesGaps = regexp.MustCompile(`/v[0-9]+\.metadata\.json$`).MatchString
+
+// tagsBefore returns those that would lie before a gap once some snapshots have been removed.
+func (m *metadata) tagsBefore(removed []int64) []tag {
+	for i, entry := range slices.Backward(m.SnapshotLog) {
+		if slices.Contains(removed, entry.ID) {
+			return slices.DeleteFunc(m.tagsIn(m.SnapshotLog[:i]), func(t tag) bool { return t.Snapshot == m.CurrentSnapshot })
+		}
+	}
+	return nil
+}
+
+func (m *metadata) tagsIn(history []logEntry) []tag {
+	return slices.DeleteFunc(m.tags(), func(t tag) bool { return !slices.Contains(history, logEntry{t.Snapshot}) })
 }
 
 // relist adds the snapshots of some tags outside the table's history, under their own ids.
