@@ -122,4 +122,8 @@ func declaredInATemplate(t *testing.T, o openSearchSystem) {
 		o.expectCounts(t, name, map[string]int{"value.origin:Fresno": 1, "value.in.kg:>12": 1, "Reno": 2, "Elko": 1})
 		o.expectUntyped(t, name, "value.in.n", "value.ref", "value.due", "value.rate", "value.stop", "value.stop.city", "value.paid")
 	}
+
+	must(t, o.call("PUT", "/_template/declared_off", []byte(`{"index_patterns":["declared_off*"],"mappings":{"properties":{"value":{"type":"object","enabled":false}}}}`), nil))
+	must(t, takeOver(t, o.destination(t, "declared_off"), "only").apply(10, put(10, "a", `{"origin":"Fresno"}`), put(10, "b", `{"a":1,"a":2}`)))
+	o.expectCounts(t, "declared_off", map[string]int{"*:*": 2, "Fresno": 0})
 }

@@ -14,6 +14,6 @@
 **Fix.** The sink maps every such field before it sends the document, unless a template of the user's matches that very field.
 For a number in quotes, waiting for the earlier documents would have kept the rule that the first content wins, but not have stopped another partition.
 
-**What is left.** If the user's own template or date formats decide the type of a string, a number in quotes can still race with a bare number for a new field.
+**What is left,** only in an index from before [types had to be declared](../opensearch-declared-types.md). If the user's own template or date formats decide the type of a string, a number in quotes can still race with a bare number for a new field.
 
 **Test.** `TestOpenSearch/FirstLargeIntegerOfAFieldIsNeverRounded`.

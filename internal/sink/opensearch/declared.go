@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/rangefeed/rangefeed/client/ndjson"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -37,6 +38,11 @@ func (m mapping) looksIntoValues() bool {
 	return !m.isDeclared() || enabled == nil || *enabled
 }
 
+// wantsWords is false if the user's template has turned off the indexing of values. When the sink does so, it sets "dynamic" too.
+func (m mapping) wantsWords() bool {
+	return m.isDeclared() && (m.looksIntoValues() || m.inValue["value"].Dynamic != "")
+}
+
 // closeMapping keeps OpenSearch from guessing types in a new index. That has been created without a
 // mapping of "value", so that this can see what the user's index template says of it.
 func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mapping) (mapping, error) {
@@ -52,7 +58,7 @@ func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mappi
 	case !mapped && t.Value == tables.Text:
 		fields["value"] = textField()
 	case !mapped:
-		fields["value"] = unindexed()
+		fields["value"] = object{"type": "object", "enabled": false, "dynamic": false}
 	case value.isIndexedObject() && value.Dynamic == "" && m.Dynamic != "strict":
 		fields["value"] = object{"type": cmp.Or(value.Type, "object"), "dynamic": false}
 	}
@@ -60,6 +66,20 @@ func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mappi
 		return m, fmt.Errorf("map the values of %s: %w", t.Index, err)
 	}
 	return d.readMapping(ctx, t)
+}
+
+// appendContent appends the members that hold a value.
+func (m mapping) appendContent(dst []byte, format tables.Format, value []byte) []byte {
+	isJSON := m.isDeclared() && (format == tables.JSON || format == tables.Any && tables.IsJSON(value))
+	if isJSON && !isParsable(value) {
+		dst = ndjson.AppendField(dst, "value_text", value)
+	} else {
+		dst = appendValue(dst, format, value)
+	}
+	if isJSON && m.wantsWords() {
+		dst = appendWords(dst, value)
+	}
+	return dst
 }
 
 // appendWords appends a member that lists the strings, numbers and booleans of some valid JSON.

@@ -135,15 +135,8 @@ func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte
 	}
 	dst = strconv.AppendUint(append(dst, `,"ts":"`...), uint64(c.TS), 10)
 	dst = strconv.AppendBool(append(dst, `","deleted":`...), c.Delete)
-	declared := e.mappings[t.Name].isDeclared()
-	switch {
-	case c.Delete:
-	case !declared || t.Value != tables.JSON && (t.Value != tables.Any || !tables.IsJSON(c.Value)):
-		dst = appendValue(append(dst, ','), t.Value, c.Value)
-	case isParsable(c.Value):
-		dst = appendWords(appendValue(append(dst, ','), t.Value, c.Value), c.Value)
-	default:
-		dst = appendWords(ndjson.AppendField(append(dst, ','), "value_text", c.Value), c.Value)
+	if !c.Delete {
+		dst = e.mappings[t.Name].appendContent(append(dst, ','), t.Value, c.Value)
 	}
 	for i, column := range t.Columns {
 		switch cell := e.row[i]; {
