@@ -259,7 +259,7 @@ These were planted when they were added, against 200 seeds of `TestWithPartings`
 ## Sequenced commits
 
 These undo [the protocol's rules](sequenced-commits.md#the-rules), and were planted when they were added, against 300 seeds.
-The simulation caught 22 of the 32. Each of the others has a test that stages it.
+The simulation caught 23 of the 33. Each of the others has a test that stages it.
 `StampsAscend` and `QuestionSealsWaitingStamp` have no planted bug.
 
 | Bug | The rule that it undoes | Seeds until the simulation caught it | First other test that caught it |
@@ -286,6 +286,7 @@ The simulation caught 22 of the 32. Each of the others has a test that stages it
 | `any-digest-counts` | A commit counts only with the asker's digest (`DigestsMustMatch`) | 2 (a commit is false) | `TestACommitWithTheSameStartIsNotAPartsOwn` |
 | `unsigned-commit-counts` | A two-phase commit never counts for a part, even below the horizon (`UnsignedIsForeign`) | not in 300 | `TestACommitWithTheSameStartIsNotAPartsOwn` |
 | `two-phase-lock-lifted` | A two-phase lock holds the watermark during a session too (`TwoPhaseLockHolds`) | 1 (an assertion) | none |
+| `merge-lowers-stamp` | A sharer that has recovered is ordered by its commit (`DecidedSharerHasItsStamp`) | 9 of `TestWithSharers` (recovers) | `TestAMergeDoesNotLowerTheStampOfADecidedPart` |
 | `sharers-in-any-order` | The commits of a shared key enter the log in the order of their stamps (`SharersCommitInOrder`) | 116 (an order is false) | `TestAStampWaitsForASealedPartOnItsKey` |
 | `leftover-lock-lifted` | A lock that outlives its anchor is pushed like any secondary (`LeftoverLockIsSealed`) | not in 300 | `TestALockThatAMergeBringsBackTooLateStillEnds` |
 | `voidable-commit-followed` | No commit of a shared key follows one that a split may void (`VoidableCommitIsAwaited`) | not in 300 | `TestAStampWaitsForAnEarlierCommitThatASplitMayVoid` |

@@ -80,10 +80,11 @@ All but two are also [planted as bugs](planted-bugs.md) in the product.
 | `StampsAscend` | A session delivers its stamps in order. | Versions out of order |
 | `VoidableCommitIsAwaited` | A commit does not follow a lower one into the log if a split may void that one. | Versions out of order |
 | `QuestionSealsWaitingStamp` | A question seals an anchor whose stamp is not yet in flight. | Stuck lock |
+| `DecidedSharerHasItsStamp` | A sharer that has recovered is ordered by its commit, and not by a bound that a merge may lower. | Stuck lock |
 
 A late change is one at or below a watermark, or a read, that lacked it.
 
-The last seven rules are for **blind** transactions, which have read nothing. Their parts share a lock, or queue behind it, instead of
+The last eight rules are for **blind** transactions, which have read nothing. Their parts share a lock, or queue behind it, instead of
 conflicting, which is the cure for a hot key. `FloorCoversVersion` was not in the first design. The oracle confirms its
 round and is replaced while a blind part queues. The lock's holder commits with a timestamp of the new oracle. The part
 then locks, votes in its old session, and is stamped below the version that it should overwrite.
@@ -192,7 +193,7 @@ of blind parts could take at most 27 writes a second, or 41 if each lock followe
 
 Blind parts have no reason to exclude each other, so they now **share** a key. Each takes its own lock and votes, and the oracle's
 stamps give the order. The key's commits must still be applied in that order, since previous values rely on it. Stamps arrive
-in order, so in calm each commit follows the last into the log and none waits. The last four rules above cover the rest.
+in order, so in calm each commit follows the last into the log and none waits. The last five rules above cover the rest.
 Without `QuestionSealsWaitingStamp`, two transactions deadlock: each has a stamp on one key that waits for the other's sealed part.
 
 With three stores and 12 ms round trips, one key took **580 writes a second of 588 offered,** each in a transaction of three keys, at a p99 lag of 17 ms.

@@ -6,4 +6,6 @@
 
 **Fix.** `lowestStamp` returns the commit timestamp once that is known.
 
-**Test.** `TestAMergeDoesNotLowerTheStampOfADecidedPart`.
+**Test.** `TestAMergeDoesNotLowerTheStampOfADecidedPart`. The model deadlocks without its rule `DecidedSharerHasItsStamp`, and so does the simulation's `TestWithSharers` without the fix, at seed 9.
+
+**A wrong guess.** The first simulation moved both halves to a new leader before the merge, and found nothing in 40 seeds. It takes a right half that keeps its leader, while the left one goes away and comes back.

@@ -10,6 +10,7 @@ var large = flag.Bool("large", false, "also search the large worlds, which takes
 
 var smallWorlds = map[string]World{
 	"two sharers":        {Parts: 2, Sharers: 2, Faults: Faults{Breaks: 2, Split: true}},
+	"merged sharers":     {Parts: 2, Sharers: 2, Faults: Faults{Freezes: 2}},
 	"calm":               {Parts: 2, Fenced: 2, Timestamps: 2},
 	"election":           {Parts: 2, Fenced: 1, Timestamps: 1, Faults: Faults{Elections: 1, Freezes: 1, Collections: 1}},
 	"two elections":      {Parts: 2, Timestamps: 1, Faults: Faults{Elections: 2}},
@@ -28,6 +29,7 @@ var smallWorlds = map[string]World{
 var largeWorlds = map[string]World{
 	"three sharers":            {Parts: 2, Sharers: 3},
 	"three sharers of one key": {Parts: 1, Sharers: 3, Faults: Faults{Breaks: 2, Split: true}},
+	"split and merged sharers": {Parts: 2, Sharers: 2, Faults: Faults{Breaks: 1, Freezes: 2, Split: true}},
 	"collection":               {Parts: 2, Fenced: 2, Timestamps: 1, Faults: Faults{Elections: 1, Freezes: 1, Collections: 1}},
 	"broken sessions":          {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Breaks: 2, Freezes: 1}, CutOff: true},
 	"election":                 {Parts: 2, Fenced: 2, Timestamps: 2, Faults: Faults{Elections: 1, Collections: 1}},
@@ -79,6 +81,7 @@ var needs = map[Rule]struct {
 	StampsAscend:              {"StampsAscend", smallWorlds["two sharers"], KeyOrder},
 	VoidableCommitIsAwaited:   {"VoidableCommitIsAwaited", smallWorlds["two sharers"], KeyOrder},
 	QuestionSealsWaitingStamp: {"QuestionSealsWaitingStamp", smallWorlds["two sharers"], LocksEnd},
+	DecidedSharerHasItsStamp:  {"DecidedSharerHasItsStamp", smallWorlds["merged sharers"], LocksEnd},
 }
 
 func TestThePromisesHoldInSmallWorlds(t *testing.T) {

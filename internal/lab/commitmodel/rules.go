@@ -49,6 +49,7 @@ const (
 	StampsAscend              // A session delivers its stamps in the order of their timestamps.
 	VoidableCommitIsAwaited   // A commit does not follow a lower one into the log if a split may void that one.
 	QuestionSealsWaitingStamp // A question seals an anchor whose stamp is not yet in flight.
+	DecidedSharerHasItsStamp  // A sharer that has recovered is ordered by its commit, and not by a bound that a merge may lower.
 
 	endOfRules
 )

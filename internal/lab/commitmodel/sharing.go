@@ -6,7 +6,7 @@ import (
 )
 
 // This file is a second, coarser model, of several blind transactions that all lock the same keys at once. It has
-// many entries in flight, but no fences, elections or failover. A broken session stands for all that seals a part.
+// many entries in flight, but no fences, elections or failover. A broken session or a merge stands for all that seals a part.
 
 const maxSharers = 3
 
@@ -31,6 +31,8 @@ type sharer struct {
 	place    uint8
 	voidable bool
 	denied   uint8 // A bit for each other key.
+	// lowered says that a merge has given it the bound of a lock which had been split off, and knows no outcome.
+	lowered bool
 }
 
 type sharedState struct {
@@ -83,6 +85,7 @@ func (x *sharing) visit(s sharedState) {
 			}
 			x.votingSteps(&s, key, txn, move)
 			x.endingSteps(&s, key, txn, move)
+			mergingSteps(&s, key, txn, move)
 		}
 	}
 	if rests && x.Broken == "" {
@@ -161,6 +164,23 @@ func (x *sharing) endingSteps(s *sharedState, key, txn int, move mover) {
 	}
 }
 
+// mergingSteps has a key's range take back the half that it had split off. That waits for the entries in flight, and seals all parts.
+func mergingSteps(s *sharedState, key, txn int, move mover) {
+	inFlight := func(p sharer) bool { return p.place != 0 }
+	if own := s.parts[key][txn]; s.left.Freezes == 0 || own.stage == unsent || own.stage == done || slices.ContainsFunc(s.parts[key][:], inFlight) {
+		return
+	}
+	move("gets its other lock back in a merge", true, func(n *sharedState, own *sharer) {
+		n.left.Freezes--
+		for i, p := range n.parts[key] {
+			if p.stage == awaitsStamp || p.stage == hasStamp {
+				n.parts[key][i] = sharer{stage: inDoubt}
+			}
+		}
+		own.lowered = own.stage == hasOutcome
+	})
+}
+
 // takeEntry removes the first of a key's entries in flight.
 func (s *sharedState) takeEntry(key int, first *sharer) {
 	first.voidable = false
@@ -180,7 +200,8 @@ func (x *sharing) mayPropose(s *sharedState, key, txn int) bool {
 			return true
 		case hasStamp, hasOutcome:
 			aheadInLog := other.place != 0 && (!other.voidable || !x.follows(VoidableCommitIsAwaited))
-			return other.at != 0 && other.at < commit && !aheadInLog
+			mayBeLower := other.at < commit || other.lowered && !x.follows(DecidedSharerHasItsStamp) && other.at != commit
+			return other.at != 0 && mayBeLower && !aheadInLog
 		}
 		return false
 	})

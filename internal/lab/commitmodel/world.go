@@ -19,7 +19,7 @@ type World struct {
 	RivalKeys int
 	Lie       Lie
 	// Sharers, unless zero, selects the model of sharing.go, in which so many blind transactions
-	// write the same key in each range. Of the other fields, only Parts, Breaks and Split then count.
+	// write the same key in each range. Of the other fields, only Parts, Breaks, Freezes and Split then count.
 	Sharers int
 }
 

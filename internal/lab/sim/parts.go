@@ -63,7 +63,11 @@ func (a *actor) transactInParts(kind string) {
 	if kind == "blind" && a.oneIn(2) {
 		hot = a.keys[len(a.keys)-1]
 	}
-	t := &sequenced{writer: a.begin(kind, hot)}
+	a.sendInParts(a.begin(kind, hot))
+}
+
+func (a *actor) sendInParts(planned *writer) {
+	t, kind := &sequenced{writer: planned}, planned.Kind
 	var readAt uint64
 	switch t.Blind = kind == "blind" || kind != "plain" && kind != "read earlier" && a.oneIn(2); {
 	case t.Blind:
