@@ -6,6 +6,8 @@
 
 **Fix.** Each call runs in a thread of its own, where no handler runs, and its caller waits for a bounded time. Dropping the channel after an exception was not enough, since other threads may already wait for its lock. A fork waits for the calls under way, and closes the channels. The routes need no lock any more. A child cannot write to its parent's transaction, since two different sets of writes would have one name.
 
+**A wrong guess.** With all channels closed, a child still hung now and then under load, apparently because gRPC was shutting down during the fork. One idle channel now stays open.
+
 **Cost.** Each request starts a thread, and the parent connects again after a fork.
 
 **Test.** `TestPythonsWriterSurvivesSignalsAndForks`.

@@ -1,6 +1,7 @@
 """The writer's connections. They keep gRPC away from signals and forks, after either of which it can hang for good."""
 
 import _thread
+import functools
 import os
 import queue
 import threading
@@ -90,6 +91,7 @@ class Channels:
             raise Unanswered(f"{address}: {failure.details()}", failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED) from None
 
     def _dial(self, address: str) -> grpc.Channel:
+        _keep_grpc_running(os.getpid())
         credentials = self._credentials()
         return grpc.secure_channel(address, credentials, _OPTIONS) if credentials else grpc.insecure_channel(address, _OPTIONS)
 
@@ -97,6 +99,12 @@ class Channels:
         if self._certs is None:
             return None
         return grpc.ssl_channel_credentials(*((self._certs / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")))
+
+
+@functools.cache
+def _keep_grpc_running(process: int) -> grpc.Channel:
+    """Keeps a channel that never connects. gRPC shuts down in the background after its last, and can hang if a fork comes meanwhile."""
+    return grpc.insecure_channel("127.0.0.1:0", _OPTIONS)
 
 
 class _ForkGate:
