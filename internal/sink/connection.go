@@ -42,6 +42,9 @@ func (r *runner) copy(ctx context.Context) error {
 	if p, err = r.register(ctx, w, p, last, superseded); err != nil {
 		return err
 	}
+	if err := r.numbers.release(ctx, w, p); err != nil {
+		return err
+	}
 	if p, err = r.prepareTables(ctx, w, p); err != nil {
 		return err
 	}
@@ -75,7 +78,7 @@ func (r *runner) open(ctx context.Context) (w Writer, _ Progress, _ error) {
 		Resend:       r.loads.resends(),
 		Refuse:       func(c client.Change, reason error) error { return r.deadLetters.refuse(ctx, w, c, reason) },
 		Unwanted:     r.discards.orders.versions,
-		Announce:     r.losses.announce,
+		Announce:     r.numbers.announce,
 		Committed:    r.losses.noteCommitted,
 		replaying:    &r.deadLetters.replaying,
 		requests:     r.requests,
@@ -122,6 +125,9 @@ func (r *runner) claim(ctx context.Context, w Writer, p Progress, acknowledged c
 // checkResumable fails if the cluster or the destination has lost something that p counts on, or if the command line does not suit p.
 func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, acknowledged client.Timestamp) (_ Progress, err error) {
 	if err := r.source.checkHistory(ctx, p); err != nil {
+		return p, err
+	}
+	if p, err = r.numbers.checkLatest(ctx, p); err != nil {
 		return p, err
 	}
 	if p, err = r.losses.checkAcknowledged(p, acknowledged); err != nil {

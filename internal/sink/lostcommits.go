@@ -36,7 +36,7 @@ func measure(length uint64, committed bool) uint64 {
 	return 2 * length
 }
 
-// announce is Session.Announce. It skips an instance's first commit, which has no records, and comes before the
+// announce reports a commit. It skips an instance's first commit, which has no records, and comes before the
 // instance owns the destination.
 func (g *lossGuard) announce(ctx context.Context, length uint64) error {
 	if !g.owner.claimed {
@@ -46,8 +46,7 @@ func (g *lossGuard) announce(ctx context.Context, length uint64) error {
 	defer cancel()
 	g.announcedLength = length
 	g.reporter.noteLength(measure(length, false))
-	err := g.reporter.send(ctx)
-	if _, refused := errors.AsType[*client.RefusedError](err); err != nil && !refused { // Holding the name deals with a refusal.
+	if err := g.reporter.send(ctx); err != nil {
 		return fmt.Errorf("tell the cluster of a commit: %w", err)
 	}
 	return nil
@@ -75,7 +74,7 @@ func (g *lossGuard) checkLength(ctx context.Context, w Writer, p Progress) error
 	length = measure(length, committed)
 	question := questionOf(g.cfg.Consumer(), p)
 	question.Length = &length
-	if length >= g.committedMeasure && (g.owner.claimed || !hasCode(g.source.ReportSink(ctx, question), client.SinkRecordsLost)) {
+	if length >= g.committedMeasure && (g.owner.claimed && !g.needs.Numbered || !hasCode(g.source.ReportSink(ctx, question), client.SinkRecordsLost)) {
 		return ctx.Err()
 	}
 	// Another instance may have committed since the length was read. If so, it will have grown by the next connection.

@@ -104,6 +104,9 @@ func (o *ownership) secureName(ctx context.Context, w Writer, p Progress, copied
 	if copied {
 		o.cfg.Log.Warn("a later sink of this name writes to a copy of this destination; this one keeps the name, and that one will be refused")
 		p.Formerly, p.Destination = p.Destination, rand.Text()
+		if o.needs.Numbered { // It gets here only if the cluster has just forgotten the other. See numberGuard.
+			p.Renumbered++
+		}
 		if p, err = commit(ctx, w, p); err != nil {
 			return p, err
 		}

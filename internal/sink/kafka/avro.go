@@ -16,7 +16,9 @@ import (
 // avroFormat is Debezium's envelope in Avro, as avroSchema describes it, with the framing of Confluent's serializers. Its side topics have JSON.
 type avroFormat struct {
 	*debeziumFormat
-	ids []int // The registry's, for each table's schema.
+	schemas []usedSchema        // Each table's.
+	sent    map[*topic]bool     // Whether a topic has been given a record of that schema.
+	checked map[usedSchema]bool // Those that have passed checkSchemas on this connection.
 }
 
 // appendKey gives the store's own key. One in Avro would contain its schema's id, and so move to another partition if the registry were replaced.
@@ -31,6 +33,7 @@ func (f *avroFormat) owns(r *kgo.Record) bool {
 
 // send adds no tombstone to a delete. Compaction would keep that in place of the envelope.
 func (f *avroFormat) send(t *topic, r *kgo.Record, c entry, produce func(*kgo.Record)) {
+	f.sent[t] = true
 	f.count(t, c, produce)
 	produce(r)
 }
@@ -48,7 +51,7 @@ func appendAvroBytes[T string | []byte](dst []byte, b T) []byte {
 func (f *avroFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	table := &f.tables[t.table.Position]
 	op, before, after := f.images(table, c)
-	dst = binary.BigEndian.AppendUint32(append(dst, avroMagic), uint32(f.ids[table.Position]))
+	dst = binary.BigEndian.AppendUint32(append(dst, avroMagic), uint32(f.schemas[table.Position].ID))
 	dst = appendAvroImage(appendAvroImage(dst, t.table, c.Key, before), t.table, c.Key, after)
 	for _, text := range []string{"1", "rangefeed", f.session.Name, "rangefeed", table.Name, strconv.FormatBool(c.Row)} {
 		dst = appendAvroBytes(dst, text)

@@ -8,6 +8,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,7 +112,7 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 func (d *Destination) newWriter(s sink.Session) *writer {
 	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}, ownProducers: map[int64]bool{}, maxProgressBytes: smallBatchBytes}
 	if d.cfg.Registry != nil {
-		w.format = &avroFormat{debeziumFormat: newDebeziumFormat(d.tables, w.cfg.Name, false, s)}
+		w.format = &avroFormat{debeziumFormat: newDebeziumFormat(d.tables, w.cfg.Name, false, s), sent: map[*topic]bool{}, checked: map[usedSchema]bool{}}
 	} else if d.cfg.Debezium {
 		w.format = newDebeziumFormat(d.tables, w.cfg.Name, d.cfg.Schemas, s)
 	}
@@ -138,6 +139,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	w.stored, w.owed, w.openedAt = last.Progress, last.Owed, last.offset
 	w.resumeDigests(last)
 	w.resumeCounts(last)
+	w.resumeSchemas(last)
 	if f, ok := w.format.(*debeziumFormat); ok {
 		f.oneKeyField = d.cfg.Schemas && (last.Version == 0 || last.oneKeyField)
 	}
@@ -167,18 +169,17 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	if err != nil {
 		return stored, err
 	}
-	if _, err := w.readSiblings(ctx, admin); err != nil {
+	siblings, err := w.readSiblings(ctx, admin)
+	if err != nil {
 		return stored, err
-	}
-	if f, ok := w.format.(*avroFormat); ok { // A copy whose schema is refused must not fence one that runs.
-		if err := f.register(ctx, w.cfg.Registry, latest.Progress); err != nil {
-			return stored, err
-		}
 	}
 	if err := createTopics(ctx, admin, w.readersTopics()); err != nil {
 		return stored, err
 	}
 	if err := w.describeTopics(ctx, admin); err != nil {
+		return stored, err
+	}
+	if err := w.register(ctx, append(siblings, latest)); err != nil { // A copy whose schema is refused must not fence one that runs.
 		return stored, err
 	}
 	owners, err := w.existingOwnerTopics(ctx, admin, latest.Progress)
@@ -198,7 +199,7 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	}
 	stored, err = w.admit(ctx, admin, kgo.ReadCommitted())
 	if err == nil {
-		err = w.checkCorrections(stored)
+		err = cmp.Or(w.checkCorrections(stored), w.checkSchemas(ctx, stored))
 	}
 	if err == nil {
 		_, err = w.readSiblings(ctx, admin) // Only now does that fence those of an earlier timeline.

@@ -189,7 +189,7 @@ func (w *writer) readSiblings(ctx context.Context, admin *kadm.Client) (known []
 			continue
 		}
 		sibling, err := w.readSibling(ctx, admin, i)
-		if err = cmp.Or(err, w.session.CheckSibling(i, sibling.Progress), w.checkCorrections(sibling)); err != nil {
+		if err = cmp.Or(err, w.session.CheckSibling(i, sibling.Progress), w.checkCorrections(sibling), w.checkSchemas(ctx, sibling)); err != nil {
 			return known, err
 		}
 		known = append(known, sibling)

@@ -83,6 +83,8 @@ type writer struct {
 
 	row, sentRow []tables.Value
 	arena        arena
+
+	schemas map[string][]usedSchema // The next progressRecord.Schemas.
 }
 
 // written returns all the topics that the sink writes to, but for its progress.
@@ -307,7 +309,13 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
 	record.Owed, record.Starts, record.Placed, record.Receipts = owed, w.starts, true, map[string][]receipt{}
-	record.Uncounted = w.uncounted()
+	firstOfSchema := w.noteSchemas()
+	if firstOfSchema { // The others take even an aborted record of progress at its word.
+		if err := w.CheckSiblings(ctx); err != nil {
+			return err
+		}
+	}
+	record.Uncounted, record.Schemas = w.uncounted(), w.schemas
 	for _, t := range w.written() {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
 		_, _, record.Receipts[t.name] = t.receipts.now()
@@ -329,6 +337,11 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			len(progress), len(p.Columns), len(p.Letters), w.progressTopic(w.session.Partition.Index), exceededSetting(err), smallBatchBytes, err))
 	} else if err != nil {
 		return err
+	}
+	if firstOfSchema { // Of two partitions that bring different schemas together, at least one now sees the other's.
+		if err := w.CheckSiblings(ctx); err != nil {
+			return err
+		}
 	}
 	if w.session.Announce != nil {
 		// The record stays in the log even if it is aborted, and either way a marker follows it.

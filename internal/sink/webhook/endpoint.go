@@ -24,6 +24,8 @@ import (
 const (
 	// maxBatchBytes is under the 1 MiB that nginx and others take by default.
 	maxBatchBytes = 1_000_000
+	// limitMemory is how long batches stay small after one was too large.
+	limitMemory = time.Minute
 	// A request that has timed out cannot be halved, since it may have been taken under its id. So its next try gets twice the time.
 	firstTimeout, maxTimeout = time.Minute, time.Hour
 	maxRetryAfter            = 10 * time.Minute
@@ -43,6 +45,8 @@ type endpoint struct {
 	taken atomic.Pointer[mark]
 	// tooLarge is the size of the smallest body that it has refused.
 	tooLarge atomic.Int64
+	// refusedAt is when tooLarge last fell.
+	refusedAt atomic.Pointer[time.Time]
 	// timedOut is how long the last request waited in vain, or zero once one has been taken.
 	timedOut atomic.Int64
 }
@@ -70,6 +74,14 @@ func (e *endpoint) setSecret(secret string) error {
 
 // batchBytes is the size of the batches that are staged from now on.
 func (e *endpoint) batchBytes() int { return int(min(maxBatchBytes, e.tooLarge.Load()/2)) }
+
+// forgetOldLimit lets batches grow again, since the limit may have been raised. It must not be called while a batch is
+// partly taken, or that batch's events could come again under another id.
+func (e *endpoint) forgetOldLimit() {
+	if at := e.refusedAt.Load(); at != nil && time.Since(*at) >= limitMemory {
+		e.tooLarge.Store(math.MaxInt64)
+	}
+}
 
 func (e *endpoint) has(m mark) bool {
 	taken := e.taken.Load()
@@ -105,7 +117,10 @@ func (e *endpoint) send(ctx context.Context, first mark, events [][]byte) error 
 		return sink.Fatal(fmt.Errorf("%s refuses a request of %d bytes with the one event %.300s: raise its limit on the size of a body, or its proxy's, and start the sink again",
 			e.url.Host, len(body), heading(events[0])))
 	}
-	e.tooLarge.Store(min(e.tooLarge.Load(), int64(len(body))))
+	if size := int64(len(body)); size < e.tooLarge.Load() {
+		e.tooLarge.Store(size)
+		e.refusedAt.Store(new(time.Now()))
+	}
 	half := len(events) / 2
 	if err := e.send(ctx, first, events[:half]); err != nil {
 		return err

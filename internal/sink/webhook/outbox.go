@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
@@ -24,6 +26,8 @@ type outbox struct {
 // A commit is some batches, and the progress that the sink has made once they are posted.
 type commit struct {
 	Number uint64 `json:"number"` // From 1.
+	// Idle counts the commits after the first that added no event.
+	Idle uint64 `json:"idle,omitempty"`
 	// Stream names the sequence in which the events are numbered, and Events is how many it has had.
 	Stream   string        `json:"stream"`
 	Events   uint64        `json:"events"`
@@ -32,7 +36,14 @@ type commit struct {
 	// Count and Digest sum the changes since the last checkpoint event.
 	Count  uint64 `json:"count"`
 	Digest uint64 `json:"digest,string"`
+	// Passed is the checkpoint of the last earlier commit outside a load. No checkpoint event may repeat it.
+	Passed client.Timestamp `json:"passed,omitempty"`
+	// Before says that changes have come with their previous values.
+	Before bool `json:"before,omitempty"`
 }
+
+// length rises only with new events, so an outbox that lacks some cannot catch up by being taken over.
+func (c commit) length() uint64 { return c.Number - c.Idle }
 
 // A batch is a file with one event on each line.
 type batch struct {
@@ -115,12 +126,12 @@ func (o outbox) decide(ctx context.Context, c commit) error {
 	return expect(c.Number)
 }
 
-// prune removes all that belongs to the commits before one.
-func (o outbox) prune(ctx context.Context, number uint64) (err error) {
+// prune removes all that belongs only to the commits before c.
+func (o outbox) prune(ctx context.Context, c commit) (err error) {
 	for _, directory := range []string{o.commits().Directory, o.batches()} {
 		names, listErr := o.objects.List(ctx, directory, "")
 		for _, name := range names {
-			if n := numberOf(name); 0 < n && n < number {
+			if n := numberOf(name); 0 < n && n < c.Number && !slices.ContainsFunc(c.Batches, func(b batch) bool { return b.File == name }) {
 				err = errors.Join(err, o.objects.Remove(ctx, directory+name))
 			}
 		}

@@ -7,7 +7,8 @@
 //	NAME.PARTITION/commits/00000000000000000007
 //	NAME.PARTITION/batches/7-RANDOM
 //
-// Commits are numbered, and created only if absent. A copy posts all of the last commit before it begins the next.
+// Commits are numbered, and created only if absent. A copy's first commit takes over the batches of the last one,
+// and it posts those before it stages any more.
 package webhook
 
 import (
@@ -82,11 +83,12 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if w.last, err = w.outbox.last(ctx); err == nil {
 		err = cmp.Or(s.Admit(w.last.Progress), w.CheckSiblings(ctx))
 	}
+	if err == nil && w.last.Before && !d.cfg.Before {
+		err = sink.Fatal(errors.New("this sink has run with --before, and without it the endpoint would take each change for that of a new key; " +
+			"give --before again, or start a sink with a new --name"))
+	}
 	if err == nil && d.endpoint.signer == nil {
 		err = d.useKeptSecret(ctx)
-	}
-	if err == nil {
-		err = w.deliver(ctx)
 	}
 	if err != nil {
 		return nil, sink.Progress{}, err

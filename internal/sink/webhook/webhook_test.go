@@ -54,8 +54,17 @@ func (r *receiver) open() (sink.Writer, error) {
 	d, err := New(Config{URL: "http://receiver.invalid/hook?token=hidden", Secret: secret, Outbox: r.outbox, Tables: tables.Default("kv")})
 	r.must(err)
 	d.endpoint.client.Transport = r
-	w, _, err := d.Open(r.t.Context(), sink.Session{Name: "hook", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }})
-	return w, err
+	return r.connect(d)
+}
+
+var session = sink.Session{Name: "hook", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }}
+
+func (r *receiver) connect(d *Destination) (sink.Writer, error) {
+	w, _, err := d.Open(r.t.Context(), session)
+	if err != nil {
+		return nil, err
+	}
+	return w, w.(sink.Poster).Release(r.t.Context())
 }
 
 func newReceiver(t *testing.T) (*receiver, sink.Writer) {
@@ -171,7 +180,7 @@ func TestAHalvedBatchGetsThroughALimitOnTheRate(t *testing.T) {
 	}
 	err, same := r.commit(w, 2, 1500, 1000), w.(*writer)
 	for err != nil && requests < 100 {
-		_, _, err = same.Open(t.Context(), same.session)
+		_, err = r.connect(same.Destination)
 	}
 	if got := strings.Count(strings.Join(r.taken, "\n"), `"op":"put"`); err != nil || got != 1500 {
 		t.Errorf("%d changes arrived in %d requests, and the last gave %v", got, requests, err)
@@ -187,10 +196,75 @@ func TestASlowEndpointGetsItsBatchWhole(t *testing.T) {
 			t.Errorf("the first try gave %v", err)
 		}
 		for try := 0; err != nil && try < 10; try++ {
-			_, _, err = same.Open(t.Context(), same.session)
+			_, err = r.connect(same.Destination)
 		}
 		if err != nil || len(r.taken) != 1 || strings.Count(r.taken[0], `"op":"put"`) != 500 {
 			t.Errorf("%d requests were taken, and the last gave %v", len(r.taken), err)
 		}
 	})
+}
+
+func TestBatchesOutlastTakeoversThatPostNothing(t *testing.T) {
+	r, w := newReceiver(t)
+	r.answer = func(w http.ResponseWriter, _ string) { w.WriteHeader(http.StatusServiceUnavailable) }
+	if r.commit(w, 2, 1, 1) == nil {
+		t.Fatal("the request was taken")
+	}
+	r.answer = nil
+	for range 3 {
+		next, p, err := w.(*writer).Open(t.Context(), session)
+		r.must(err)
+		r.must(next.Commit(t.Context(), p))
+		r.must(w.(*writer).outbox.prune(t.Context(), next.(*writer).last))
+		if length, _, _ := next.(sink.Appender).Length(t.Context()); length != 2 || len(r.taken) > 0 {
+			t.Fatalf("the length is %d, and the endpoint has %v", length, r.taken)
+		}
+	}
+	if _, err := r.open(); err != nil || len(r.taken) != 1 {
+		t.Errorf("the next start gave %v, and posted %v", err, r.taken)
+	}
+}
+
+func TestBatchesGrowAgainOnceALimitIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, w := newReceiver(t)
+		r.answer = func(w http.ResponseWriter, _ string) {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			r.answer = nil
+		}
+		r.must(r.commit(w, 2, 1, 1))
+		time.Sleep(limitMemory)
+		r.must(r.commit(w, 3, 0, 0))
+		r.taken = nil
+		if r.must(r.commit(w, 4, 100, 100)); len(r.taken) != 1 {
+			t.Errorf("a small commit took %d requests", len(r.taken))
+		}
+	})
+}
+
+func TestPreviousValuesCanBeAddedButNotTakenAway(t *testing.T) {
+	r, w := newReceiver(t)
+	d := w.(*writer).Destination
+	d.cfg.Before = true
+	w, err := r.connect(d)
+	r.must(err)
+	r.must(r.commit(w, 2, 1, 1))
+	if _, err := r.open(); err == nil || !strings.Contains(err.Error(), "give --before again") {
+		t.Errorf("a start without them gave %v", err)
+	}
+	_, err = r.connect(d)
+	r.must(err)
+}
+
+func TestALaterLoadRepeatsNoCheckpoint(t *testing.T) {
+	r, w := newReceiver(t)
+	r.must(r.commit(w, 2, 1, 1))
+	for range 2 {
+		r.must(w.Commit(t.Context(), sink.Progress{Version: sink.ProgressVersion, Checkpoint: 2, Loading: true}))
+	}
+	r.must(r.commit(w, 2, 0, 0))
+	r.must(r.commit(w, 3, 0, 0))
+	if all := strings.Join(r.taken, "\n"); strings.Count(all, `"checkpoint","ts":"2"`) != 1 || strings.Count(all, `"checkpoint","ts":"3"`) != 1 {
+		t.Errorf("the endpoint has:\n%s", all)
+	}
 }

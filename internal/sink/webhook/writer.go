@@ -15,9 +15,10 @@ import (
 
 type writer struct {
 	*Destination
-	session sink.Session
-	outbox  outbox
-	last    commit
+	session  sink.Session
+	outbox   outbox
+	last     commit
+	released bool // Whether it may post.
 
 	// These are of the next commit.
 	staged []batch
@@ -87,13 +88,19 @@ func (w *writer) stage(ctx context.Context) error {
 func (w *writer) Flush(context.Context) error { return nil }
 
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
-	next := commit{Number: w.last.Number + 1, Stream: w.last.Stream, Progress: p}
+	next := commit{Number: w.last.Number + 1, Idle: w.last.Idle, Stream: w.last.Stream, Progress: p, Passed: w.last.Passed, Before: w.cfg.Before}
 	numbered := w.last.Events
-	if next.Stream == "" || p.Renumbered != w.last.Progress.Renumbered { // That is an instance's first commit, which has no events.
+	if next.Stream == "" || p.Renumbered != w.last.Progress.Renumbered { // Such a commit has no events.
+		if err := w.deliver(ctx); err != nil { // Only in their own stream can the endpoint tell whether it has had these.
+			return err
+		}
 		next.Stream, numbered = w.session.Slot()+"-"+rand.Text(), 0
 	}
 	sum, was := w.sum.Plus(client.Sum{Count: w.last.Count, Digest: w.last.Digest}), w.last.Progress
-	if !p.Loading && was.Version != 0 && (p.Checkpoint > was.Checkpoint || was.Loading) {
+	if !was.Loading {
+		next.Passed = was.Checkpoint
+	}
+	if !p.Loading && was.Version != 0 && p.Checkpoint > next.Passed {
 		const form = `{"type":"checkpoint","ts":"%d","time":"%s","count":%d,"digest":"%s"}` + "\n"
 		at := p.Checkpoint.Time().UTC().Format("2006-01-02T15:04:05.000Z")
 		if err := w.add(ctx, fmt.Appendf(w.lines, form, uint64(p.Checkpoint), at, sum.Count, sink.Hex(sum.Digest))); err != nil {
@@ -105,12 +112,27 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		return err
 	}
 	next.Events, next.Batches, next.Count, next.Digest = numbered+w.events, w.staged, sum.Count, sum.Digest
+	if w.events == 0 && next.Number > 1 {
+		next.Idle++
+	}
+	if !w.released && next.Stream == w.last.Stream {
+		next.Batches = w.last.Batches
+	}
 	if err := w.outbox.decide(ctx, next); err != nil {
 		return fmt.Errorf("commit to the outbox: %w", err)
 	}
 	w.last, w.staged, w.events, w.sum = next, nil, 0, client.Sum{}
+	if !w.released {
+		return nil
+	}
+	return w.Release(ctx)
+}
+
+// Release implements sink.Poster.
+func (w *writer) Release(ctx context.Context) error {
+	w.released = true
 	if w.session.Announce != nil {
-		if err := w.session.Announce(ctx, next.Number); err != nil {
+		if err := w.session.Announce(ctx, w.last.length()); err != nil {
 			return err
 		}
 		w.session.Committed()
@@ -118,7 +140,8 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.deliver(ctx); err != nil {
 		return err
 	}
-	return w.outbox.prune(ctx, next.Number)
+	w.endpoint.forgetOldLimit()
+	return w.outbox.prune(ctx, w.last)
 }
 
 // deliver posts the last commit's batches, one after another.
@@ -144,7 +167,7 @@ func (w *writer) deliver(ctx context.Context) error {
 }
 
 // Length implements sink.Appender.
-func (w *writer) Length(context.Context) (uint64, bool, error) { return w.last.Number, true, nil }
+func (w *writer) Length(context.Context) (uint64, bool, error) { return w.last.length(), true, nil }
 
 // CountRow implements sink.Appender. No row is ever set aside.
 func (w *writer) CountRow(client.Change) {}

@@ -1,0 +1,96 @@
+//go:build integration
+
+package sinks
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
+)
+
+func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
+	t.Parallel()
+	registry, k, l := outside.StartRegistry(t), outside.StartKafka(t), startLab(t)
+	run := func(t *testing.T, name, amount string, flags ...string) process {
+		return l.catchUp(t, append([]string{"kafka", "--name", name, "--brokers", k.Addr, "--format=avro", "--schema-registry", registry,
+			"--tables", tablesFile(t, fmt.Sprintf(`tables: {%s: {prefix: %[1]s/, columns: {amount: %q}}}`, name, amount))}, flags...)...)
+	}
+	remove := func(t *testing.T, path string) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, registry+path, nil)
+		must(t, err)
+		answer, err := http.DefaultClient.Do(request)
+		must(t, err)
+		must(t, answer.Body.Close())
+	}
+	const narrow, wide = "decimal(12,2)", "decimal(13,3)"
+
+	t.Run("another partition has records of the old scale", func(t *testing.T) {
+		for i, value := range []string{`{"amount":100}`, `{"amount":12.505}`} {
+			key := "halves/1"
+			for !(client.Partition{Index: uint32(i), Of: 2}).Contains([]byte(key)) {
+				key += "1"
+			}
+			l.commit(t, key, value)
+		}
+		run(t, "halves", narrow, "--partition=0/2").exits(0, "")
+		run(t, "halves", narrow, "--partition=1/2").exits(1, "amount")
+		run(t, "halves", wide, "--partition=1/2").exits(1, "Avro cannot read")
+		run(t, "halves", narrow, "--partition=0/2").exits(0, "")
+		deleteAvroTopics(t, k, "halves")
+		run(t, "halves", wide, "--partition=1/2", "--resend=halves").exits(0, "")
+		run(t, "halves", wide, "--partition=0/2", "--resend=halves").exits(0, "")
+	})
+	t.Run("a column is corrected before its first record", func(t *testing.T) {
+		l.commit(t, "fees/1", `{"amount":12.5055}`)
+		run(t, "fees", "bigint").exits(1, "fees/1")
+		run(t, "fees", narrow).exits(1, "DELETE /subjects/fees-value ")
+		remove(t, "/subjects/fees-value")
+		run(t, "fees", narrow).exits(1, "fees/1")
+		run(t, "fees", wide).exits(1, "fees/1")
+		run(t, "fees", narrow, "--dead-letter").exits(1, "DELETE /subjects/fees-value/versions/2 ")
+		remove(t, "/subjects/fees-value/versions/2")
+		run(t, "fees", narrow, "--dead-letter").exits(0, "")
+	})
+	t.Run("the registry is lost", func(t *testing.T) {
+		l.commit(t, "bills/1", `{"amount":100}`)
+		run(t, "bills", narrow).exits(0, "")
+		id := consume(t, k, "bills")[0].Value[4]
+		registry = outside.StartRegistry(t)
+		run(t, "bills", narrow).exits(1, "lost or replaced")
+		for i := range id {
+			answer, err := http.Post(fmt.Sprint(registry, "/subjects/other", i, "/versions"), "application/json",
+				strings.NewReader(fmt.Sprintf(`{"schema":%q}`, fmt.Sprintf(`{"type":"record","name":"other%d","fields":[]}`, i))))
+			must(t, err)
+			must(t, answer.Body.Close())
+		}
+		if other := get(t, fmt.Sprint(registry, "/schemas/ids/", id)); !strings.Contains(other, "other") {
+			t.Fatalf("the id was not given out again: %s", other)
+		}
+		run(t, "bills", narrow).exits(1, "lost or replaced")
+		deleteAvroTopics(t, k, "bills")
+		run(t, "bills", narrow, "--resend=bills").exits(0, "")
+		run(t, "bills", narrow).exits(0, "")
+	})
+}
+
+func deleteAvroTopics(t *testing.T, k *outside.Kafka, topic string) {
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+	must(t, err)
+	defer c.Close()
+	deleted, err := kadm.NewClient(c).DeleteTopics(t.Context(), topic, topic+".checkpoints")
+	must(t, err, deleted.Error())
+	eventually(t, func() error {
+		left, err := kadm.NewClient(c).ListTopics(t.Context())
+		if left.Has(topic) || left.Has(topic+".checkpoints") {
+			return fmt.Errorf("the broker still has %v", left.Names())
+		}
+		return err
+	})
+}
