@@ -133,6 +133,9 @@ func takeOver(t testing.TB, d sink.Destination, owner string) *hand {
 	}
 	h.progress.Version, h.progress.Owner = sink.ProgressVersion, owner
 	must(t, h.Commit(t.Context(), h.progress))
+	if poster, ok := h.Writer.(sink.Poster); ok {
+		must(t, poster.Release(t.Context()))
+	}
 	return h
 }
 
