@@ -84,6 +84,7 @@ Every acknowledged commit was in the rows and, once, in a feed that resumed acro
 
 `sink backup` had once been seen to stall. It went on after each of 66 further kills, pauses and undone demotions, and had written two segments within 5.4 s.
 The tests' harness killed every command after three minutes, background ones too, which in a slow run would look like a stall. It no longer does, but we do not know that this was the cause.
+A later run killed or paused a random node, or the sink, 50 times under load. The log always passed a fresh timestamp within 6 s of the cluster being ready.
 
 ## Not done
 

@@ -30,3 +30,21 @@ func TestNoSegmentIsAppendedBesideALostMount(t *testing.T) {
 	}
 	must(t, a.AppendSegment(t.Context(), slot, 2, second()))
 }
+
+func TestALogDoesNotGoOnFromAStraySegmentOnItsMountPoint(t *testing.T) {
+	t.Parallel()
+	mounted, bare, slot, ctx := newRig(t, 7), openRig(t, t.TempDir()), Slot{"log", 0}, t.Context()
+	mounted.log("log", 0, 1, 10, 11, 12)
+	stray := &Segment{Cluster: 7, Partitions: 1, From: 11, Until: 13}
+	if must(t, bare.WriteSegment(ctx, slot, 2, stray)); bare.CheckNotStray(ctx, slot, 2, stray) == nil {
+		t.Error("a sink may resume from the stray")
+	}
+	if mounted.AppendSegment(ctx, slot, 3, &Segment{Cluster: 7, Partitions: 1, From: 13, Until: 14}) == nil {
+		t.Error("a segment that follows the stray has left a hole in the log")
+	}
+	last, _, err := mounted.LastSegment(ctx, slot)
+	must(t, err, mounted.CheckNotStray(ctx, slot, 2, last), mounted.NoteEnd(ctx, slot, last))
+	mounted.backUp(12)
+	mounted.keepLatest(1)
+	must(t, mounted.CheckNotStray(ctx, slot, 2, last))
+}

@@ -15,9 +15,11 @@ import (
 // IDs are the transactions' ids of some time. The sink uses this name.
 type IDs = pb.ArchiveIDs
 
+func carriedDir(final timestamp.TS) string { return fmt.Sprintf("ids/%d/", uint64(final)) }
+
 // WriteCarried is WriteRows for the ids that the demotion at final passes on.
 func (a *Archive) WriteCarried(ctx context.Context, final timestamp.TS, sp span.Span, ids *Builder) (*pb.ArchiveRows, error) {
-	ref, sum, err := a.writeData(ctx, fmt.Sprintf("ids/%d/", uint64(final)), ids)
+	ref, sum, err := a.writeData(ctx, carriedDir(final), ids)
 	return &pb.ArchiveRows{Start: sp.Start, End: sp.End, File: ref, Sum: sum}, err
 }
 

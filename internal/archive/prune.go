@@ -99,7 +99,20 @@ func (a *Archive) Prune(ctx context.Context, p *Pruning, meter Meter) error {
 			return err
 		}
 	}
-	return nil
+	return a.removeUndoneIDs(ctx)
+}
+
+// removeUndoneIDs removes the ids that were written for demotions which have been undone.
+func (a *Archive) removeUndoneIDs(ctx context.Context) error {
+	h, err := a.Handover(ctx)
+	if err != nil {
+		return err
+	}
+	demotions, err := a.listNumbers(ctx, "ids")
+	for i := 0; err == nil && i < len(demotions) && demotions[i] <= h.undone; i++ {
+		err = a.removeAllBut(ctx, carriedDir(timestamp.TS(demotions[i])), nil)
+	}
+	return err
 }
 
 // checkNoNewStandby fails if a standby that p does not know may need what p removes. The reading of a backup can take hours.
@@ -168,12 +181,16 @@ func (a *Archive) sweepBackup(ctx context.Context, dir string, keep []*pb.Archiv
 		}
 	}
 	return each(ctx, dataFilesAtOnce, dirs, func(ctx context.Context, _ int, dir string) error {
-		paths, err := a.files.List(ctx, dir, "")
-		for i, name := range paths {
-			paths[i] = dir + name
-		}
-		return cmp.Or(err, a.remove(ctx, slices.DeleteFunc(paths, func(path string) bool { return kept[path] })))
+		return a.removeAllBut(ctx, dir, kept)
 	})
+}
+
+func (a *Archive) removeAllBut(ctx context.Context, dir string, kept map[string]bool) error {
+	paths, err := a.files.List(ctx, dir, "")
+	for i, name := range paths {
+		paths[i] = dir + name
+	}
+	return cmp.Or(err, a.remove(ctx, slices.DeleteFunc(paths, func(path string) bool { return kept[path] })))
 }
 
 func (a *Archive) remove(ctx context.Context, paths []string) error {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -76,5 +77,17 @@ func TestAStandbyDoesNotBeginFromABackupThatAPruningIsAboutToRemove(t *testing.T
 	must(t, err, standby.Withdraw(t.Context(), 8))
 	if silent, err := r.silentStandbys(t.Context(), 1, nil); err != nil || len(silent) > 0 {
 		t.Errorf("a cluster that has withdrawn must still answer: %v, %v", silent, err)
+	}
+}
+
+func TestPruningRemovesTheIDsOfAnUndoneDemotionOnly(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, 7), t.Context()
+	r.backUp(10)
+	steps, err := r.BeginDemotion(ctx)
+	must(t, err, r.UndoDemotion(ctx, &pb.Demotion{Final: 20, Steps: steps}, steps, nil))
+	must(t, r.files.Write(ctx, carriedDir(20)+"A", nil), r.files.Write(ctx, carriedDir(30)+"B", nil))
+	if r.keepLatest(1); strings.Contains(fmt.Sprint(r.paths()), "ids/20/A") || !strings.Contains(fmt.Sprint(r.paths()), "ids/30/B") {
+		t.Errorf("the location has %v", r.paths())
 	}
 }

@@ -16,6 +16,7 @@ func TestAPromotionWithNoLossIsRefusedIfAnythingStaysBehind(t *testing.T) {
 	}
 	for want, err := range map[string]error{
 		"an earlier release": checkCarried(&pb.ArchiveOrigin{}, standby(true)),
+		"upgrade its nodes":  checkStandby(&pb.ArchiveStandby{Reached: 30, Outdated: true}, 30, &pb.SurveyResponse{Origin: demotion(20)}),
 		"upgrade finalize":   checkCarried(demotion(20), standby(false)),
 		`consumer "reader"`:  checkCarried(demotion(19), standby(true)),
 	} {

@@ -105,6 +105,9 @@ func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse)
 	if note.Reached == 0 {
 		return errors.New("has yet to load its backup")
 	}
+	if note.Outdated {
+		return errors.New("could not take over the transactions' ids: upgrade its nodes, and run `rangefeed upgrade finalize` on it")
+	}
 	if reached := timestamp.TS(note.Reached); note.Reached < began || timestamp.TS(now.Origin.Ts).Sub(reached) > maxDemotionLag {
 		return fmt.Errorf("has reached only %s: see that `rangefeed sink backup` and `rangefeed standby` are running", archive.Moment(reached))
 	}

@@ -64,7 +64,10 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 		}
 		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Horizon: holds.Horizon}
 		for _, h := range resp.Origin.Consumers {
-			h.Place = horizon.Find(holds, h.Name).GetPlace()
+			// A sink that stays behind can never come back to its place, so nothing is to be held for that.
+			if !sinks.Has(reports, h.Name) || sinks.Has(&pb.SinksRecord{Sinks: resp.Origin.Carried.Sinks}, h.Name) {
+				h.Place = horizon.Find(holds, h.Name).GetPlace()
+			}
 		}
 	}
 	for _, e := range s.roster.Local().Stores {

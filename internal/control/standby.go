@@ -30,6 +30,9 @@ func (s backupService) UpdateStandby(ctx context.Context, req *pb.RestoreRecord)
 		if r.Standby == nil || req.Standby == nil || req.Parent.GetCluster() != r.Parent.Cluster {
 			return status.Error(codes.Aborted, "this cluster is not a standby of that one")
 		}
+		if req.Standby.Lossless && !r.Standby.Lossless && req.Parent.Carried == nil && s.node.Version.Active() >= version.Recorded {
+			return status.Error(codes.Aborted, "this command's release would forget the transactions' ids and the sinks' records: run `rangefeed promote` again, with the binary of the cluster's nodes")
+		}
 		if resp.Replaced = r.Unfinished() && r.Standby.Revision == req.Standby.Revision; resp.Replaced {
 			r.Parent, r.At, r.Standby = proto.CloneOf(req.Parent), req.At, proto.CloneOf(req.Standby)
 			r.Standby.Revision++

@@ -104,7 +104,7 @@ func (ld *loads) gatherEvidence(ctx context.Context, w Writer, p Progress, commi
 	return p, nil
 }
 
-// abandonResends gives up loads whose snapshot has been collected, if their tables were complete without them, so that
+// abandonResends gives up loads whose snapshot has been collected or has lost ranges, if their tables were complete without them, so that
 // those tables answer queries again. It then ends the sink.
 func (ld *loads) abandonResends(ctx context.Context, w Writer, p Progress, commit commitFunc) error {
 	ledger, ok := w.(Ledger)
@@ -115,7 +115,9 @@ func (ld *loads) abandonResends(ctx context.Context, w Writer, p Progress, commi
 		return nil
 	}
 	refusal := ld.source.checkPosition(ctx, p.Checkpoint, p.History)
-	if !isBelowHorizon(refusal, p.Checkpoint) {
+	if outlived := ld.checkResendsUnderWay(p); refusal == nil && outlived != nil {
+		refusal = fmt.Errorf("%w. Start the sink without --resend, and it goes on", outlived)
+	} else if !isBelowHorizon(refusal, p.Checkpoint) {
 		return nil
 	}
 	p.Loading, p.Loads, p.LoadPlace, p.LoadedThrough = false, nil, nil, nil

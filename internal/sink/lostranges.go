@@ -24,11 +24,29 @@ func (ld *loads) noteLostRanges(ctx context.Context, p Progress) (Progress, erro
 	return p, nil
 }
 
+// lostRanges is in Progress.Requires while there are Outlived tables. A build that ignored them could send them again.
+const lostRanges = "lost ranges"
+
+// checkResendsUnderWay is checkResendable for the loads that were stored before the loss.
+func (ld *loads) checkResendsUnderWay(p Progress) error {
+	for _, l := range p.Loads {
+		for _, table := range l.Tables {
+			if l.Again && (ld.needs.EveryVersion || ld.needs.Appends) && slices.Contains(p.Outlived, table) {
+				return fmt.Errorf("the table %s was being sent again when the cluster lost some ranges, and the store's rows may now differ from those that the destination has recorded", table)
+			}
+		}
+	}
+	return nil
+}
+
 // checkResendable refuses to send such a table again to a ledger or a log, which take each row for the one that they last had.
 // Other destinations only put the store's row in the place of theirs.
 func (ld *loads) checkResendable(p Progress, fills bool) error {
 	if !ld.needs.EveryVersion && !ld.needs.Appends {
 		return nil
+	}
+	if err := ld.checkResendsUnderWay(p); err != nil {
+		return Fatal(fmt.Errorf("%w. No row has been changed since. Restore the destination from a backup from before the resend, or start a sink with a new --name and destination", err))
 	}
 	resends := func(p Progress, table string) (n int) {
 		for _, l := range p.Loads {

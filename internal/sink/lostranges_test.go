@@ -67,3 +67,18 @@ func TestALedgerOrALogIsNotSentATableAgainAfterALossOfRanges(t *testing.T) {
 		})
 	}
 }
+
+func TestAResendThatIsUnderWayDoesNotOutliveALossOfRanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m := &scriptedFeed{}, recordingMemory{memory: &memory{fails: never}, appends: true}
+		life, kill := context.WithTimeout(t.Context(), 20*time.Second)
+		defer kill()
+		_ = run(life, f, f.read, m, testConfig())
+		m.progress.Loading, m.progress.Loads = true, []Load{{Tables: []string{"test"}, Again: true, Spare: true}}
+		before := slices.Clone(m.log)
+		err := run(t.Context(), lossyFeed{f, client.Loss{Until: last}}, f.read, m, testConfig())
+		if err == nil || !strings.Contains(err.Error(), "was being sent again") || !slices.Equal(m.log, before) || !slices.Contains(m.progress.Requires, lostRanges) {
+			t.Errorf("the resend ended with %v, and left %v at %+v", err, m.log, m.progress)
+		}
+	})
+}

@@ -113,6 +113,16 @@ func (l Lineage) LostRanges(ts timestamp.TS) bool {
 	return slices.ContainsFunc(l.GetLosses(), func(loss *pb.Loss) bool { return loss.OfRanges && uint64(ts) < loss.Until })
 }
 
+// Recovered returns the end of the last loss of ranges, or 0.
+func (l Lineage) Recovered() (ts timestamp.TS) {
+	for _, loss := range l.GetLosses() {
+		if loss.OfRanges {
+			ts = max(ts, timestamp.TS(loss.Until))
+		}
+	}
+	return ts
+}
+
 func (l Lineage) clone() Lineage { return Lineage{proto.CloneOf(cmp.Or(l.Lineage, &pb.Lineage{}))} }
 
 // LossID names a loss after the timeline that begins with it.

@@ -632,8 +632,10 @@ type FeedResume struct {
 	Next [][]byte `protobuf:"bytes,5,rep,name=next,proto3" json:"next,omitempty"`
 	Left [][]byte `protobuf:"bytes,6,rep,name=left,proto3" json:"left,omitempty"`
 	// What the snapshot has had.
-	Rows          uint64 `protobuf:"varint,7,opt,name=rows,proto3" json:"rows,omitempty"`
-	Bytes         uint64 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Rows  uint64 `protobuf:"varint,7,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes uint64 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The end of the last loss of ranges that the cluster had declared when the snapshot began.
+	Recovered     uint64 `protobuf:"varint,20,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +722,13 @@ func (x *FeedResume) GetRows() uint64 {
 func (x *FeedResume) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *FeedResume) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
 	}
 	return 0
 }
@@ -1818,7 +1827,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x01(\x04R\x06ranges\x12\x16\n" +
 	"\x06resume\x18\x04 \x01(\tR\x06resume\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\x04R\x04rows\x12\x1a\n" +
-	"\bfraction\x18\x06 \x01(\x01R\bfraction\"\xae\x01\n" +
+	"\bfraction\x18\x06 \x01(\x01R\bfraction\"\xcc\x01\n" +
 	"\n" +
 	"FeedResume\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x14\n" +
@@ -1828,7 +1837,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x03(\fR\x04next\x12\x12\n" +
 	"\x04left\x18\x06 \x03(\fR\x04left\x12\x12\n" +
 	"\x04rows\x18\a \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytes\"7\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12\x1c\n" +
+	"\trecovered\x18\x14 \x01(\x04R\trecovered\"7\n" +
 	"\aFeedSum\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"}\n" +

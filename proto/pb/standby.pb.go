@@ -406,7 +406,9 @@ type ArchiveStandby struct {
 	// It has the history from here on.
 	Horizon uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// It has seen this many steps of the handover, and its promotion had not begun after that.
-	Answered      uint64 `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`
+	Answered uint64 `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`
+	// Its cluster is known to be below version 3. A promotion checks that again.
+	Outdated      bool `protobuf:"varint,7,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *ArchiveStandby) GetAnswered() uint64 {
 		return x.Answered
 	}
 	return 0
+}
+
+func (x *ArchiveStandby) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 // ArchiveHandover is one step in passing the right to write from a location's cluster to a standby.
@@ -573,14 +582,15 @@ const file_standby_proto_rawDesc = "" +
 	"\vLogTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x04R\x05until\"\xaa\x01\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\"\xc6\x01\n" +
 	"\x0eArchiveStandby\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x04R\areached\x12\x16\n" +
 	"\x06proven\x18\x04 \x01(\x04R\x06proven\x12\x18\n" +
 	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x1a\n" +
-	"\banswered\x18\x06 \x01(\x04R\banswered\"\xfc\x01\n" +
+	"\banswered\x18\x06 \x01(\x04R\banswered\x12\x1a\n" +
+	"\boutdated\x18\a \x01(\bR\boutdated\"\xfc\x01\n" +
 	"\x0fArchiveHandover\x126\n" +
 	"\x04step\x18\x01 \x01(\x0e2\".rangefeed.v1.ArchiveHandover.StepR\x04step\x123\n" +
 	"\x06origin\x18\x02 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12\x18\n" +

@@ -18,9 +18,10 @@ type resumePoint struct {
 	ts timestamp.TS // The snapshot's.
 	// The checkpoint was at since, and the changes up to until come next.
 	since, until timestamp.TS
-	left         span.Set // The keys that have not been swept.
-	next         span.Set // Those of them whose rows come next, in key order.
-	rows, bytes  uint64   // Sent so far.
+	left         span.Set     // The keys that have not been swept.
+	next         span.Set     // Those of them whose rows come next, in key order.
+	rows, bytes  uint64       // Sent so far.
+	recovered    timestamp.TS // The lineage's, when the snapshot began.
 }
 
 // maxResumeBytes is more than the longest keys can make a resume point.
@@ -34,6 +35,7 @@ func (p resumePoint) encode(r *request) string {
 	return (&pb.FeedResume{
 		Ts: uint64(p.ts), Since: uint64(p.since), Until: uint64(p.until), Keys: r.keysHash(),
 		Left: pb.BoundsOf(shorten(p.left, r.Keys)), Next: pb.BoundsOf(shorten(p.next, r.Keys)), Rows: p.rows, Bytes: p.bytes,
+		Recovered: uint64(p.recovered),
 	}).Text()
 }
 
@@ -63,7 +65,10 @@ func (r *request) resumePoint() (resumePoint, error) {
 		return resumePoint{ts: r.From, since: r.From, until: r.From, left: r.Keys, next: noKeys}, nil
 	}
 	m := pb.ParseResume(r.snapshotResume)
-	p := resumePoint{timestamp.TS(m.GetTs()), timestamp.TS(m.GetSince()), timestamp.TS(m.GetUntil()), m.Unswept(r.snapshotAfter).Within(r.Keys), noKeys, m.GetRows(), m.GetBytes()}
+	p := resumePoint{
+		ts: timestamp.TS(m.GetTs()), since: timestamp.TS(m.GetSince()), until: timestamp.TS(m.GetUntil()), left: m.Unswept(r.snapshotAfter).Within(r.Keys), next: noKeys,
+		rows: m.GetRows(), bytes: m.GetBytes(), recovered: timestamp.TS(m.GetRecovered()),
+	}
 	announced := m.GetNext()
 	if p.since < p.until {
 		announced = m.GetLeft()

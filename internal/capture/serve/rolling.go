@@ -44,6 +44,9 @@ func (f *feed) sendRolling(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if view, _ := f.cfg.Control.View(); f.req.snapshotResume == "" {
+		at.recovered = view.Lineage.Recovered()
+	}
 	if err := f.lookBack(ctx, f.evidenceFromStores); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 // These keep a reader from taking a part of a rolling snapshot for the whole.
 
 // checkSweepable refuses to go on with a snapshot that is older than a backup which the cluster was filled from. A sweep tells by a
-// key's commit timestamp whether its row has come with a change, and a backup does not keep those.
+// key's commit timestamp whether its row has come with a change, and a backup does not keep those. A recovery of ranges can lose them too.
 func (s *Server) checkSweepable(r *request) error {
 	if !r.rolling {
 		return nil
@@ -26,6 +26,9 @@ func (s *Server) checkSweepable(r *request) error {
 		return err
 	}
 	view, _ := s.cfg.Control.View()
+	if at.ts < at.until && view.Lineage.Recovered() > max(at.ts, at.recovered) {
+		return diverged("a recovery of ranges may have lost changes that had brought rows of this rolling snapshot, which would now come again")
+	}
 	for _, a := range view.Lineage.GetAncestors() {
 		if backup := timestamp.TS(a.BackupTs); at.ts < backup {
 			e := httpapi.Errorf(http.StatusGone, httpapi.CodeResumeTooOld, "this rolling snapshot began at %s, and the cluster was made from a later backup, of %s, "+

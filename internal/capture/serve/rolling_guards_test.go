@@ -115,3 +115,26 @@ func TestRollingSnapshotOfManyLongPrefixesResumesAtEveryRow(t *testing.T) {
 		t.Errorf("%d rows have come", len(rows))
 	}
 }
+
+func TestRollingSnapshotIsNotResumedAcrossALossOfRanges(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	feed := w.dial(client.Config{AcceptLoss: []string{"lost"}}, w.startRolling(1))
+	began := w.tick()
+	for _, across := range []bool{true, false} {
+		r := w.read(feed, client.Options{From: &began, Rolling: true})
+		for r.Checkpoint() == began {
+			must(r.Next(testContext(t)))
+		}
+		if end := w.tick(); across {
+			w.locked(func() { w.lineage = w.lineage.Lose(&pb.Loss{Id: "lost", Until: uint64(end), OfRanges: true}, 0) })
+		}
+		resumed, err := feed.Read(testContext(t), client.Options{From: new(r.Checkpoint()), History: r.History()})
+		if err == nil {
+			resumed.Close()
+		}
+		if across && !errors.As(err, new(*client.HistoryDivergedError)) || !across && err != nil {
+			t.Errorf("a snapshot that began before the recovery (%t) got %v", across, err)
+		}
+	}
+}

@@ -101,9 +101,9 @@ func (w *writer) readProgress(ctx context.Context, slot archive.Slot) (p sink.Pr
 		return p, 0, sink.Fatal(fmt.Errorf("read the progress in segment %d: %w", number, err))
 	}
 	if slot == w.slot {
-		w.idsUntil = client.Timestamp(last.Ids.GetUntil())
+		w.idsUntil, err = client.Timestamp(last.Ids.GetUntil()), fatalIfDamaged(w.to.CheckNotStray(ctx, slot, number, last))
 	}
-	return p, number, nil
+	return p, number, err
 }
 
 // CheckSiblings implements sink.Writer.
