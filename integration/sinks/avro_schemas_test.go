@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
@@ -78,6 +79,21 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		run(t, "bills", narrow, "--resend=bills").exits(0, "")
 		run(t, "bills", narrow).exits(0, "")
 	})
+}
+
+func TestAnAvroTypeCanBeCorrectedBeforeItsFirstRecord(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A schema registry can refuse a type that is corrected before an Avro topic's first record", "has committed no record") {
+		return
+	}
+	registry, k, l := outside.StartRegistry(t), outside.StartKafka(t), startLab(t)
+	run := func(amount string) process {
+		return l.catchUp(t, "kafka", "--name=fees", "--brokers", k.Addr, "--format=avro", "--schema-registry", registry,
+			"--tables", tablesFile(t, fmt.Sprintf(`tables: {fees: {prefix: fee/, columns: {amount: %q}}}`, amount)))
+	}
+	l.commit(t, "fee/1", `{"amount":12.5}`)
+	run("bigint").exits(1, "fee/1")
+	run("decimal(21,2)").exits(0, "")
 }
 
 func deleteAvroTopics(t *testing.T, k *outside.Kafka, topic string) {
