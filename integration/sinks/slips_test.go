@@ -63,11 +63,13 @@ func TestATableThatBeganEmptyHasItsSpellingCheckedAtItsFirstValue(t *testing.T) 
 	b := startBooks(t)
 	const misspelt = `loads: {prefix: load/, omit: [value.fone, value.card]}`
 	b.run(misspelt).exits(0, "")
+	b.commit(t, "load/0", "")
+	b.run(misspelt).exits(0, "")
 	b.commit(t, "load/1", `{"phone":"SECRET","miles":1}`)
 	b.run(misspelt).exits(1, "optional: [value.card, value.fone]")
-	b.run(`loads: {prefix: load/, omit: [value.phone, value.card]}`).exits(1, "--drop loads")
-	b.run(`trips: {prefix: load/, omit: [value.phone, value.card], optional: [value.card]}`, "--drop=loads").exits(0, "")
-	must(t, b.check(`SELECT value FROM trips`, `{"miles": 1}`), b.check(`SELECT strpos(schema_to_xml('public', true, true, '')::text, 'SECRET')`, "0"))
+	b.run(`loads: {prefix: load/, omit: [value.phone, value.card]}`).exits(1, "optional: [value.card]")
+	b.run(`loads: {prefix: load/, omit: [value.phone, value.card], optional: [value.card]}`).exits(0, "")
+	must(t, b.check(`SELECT value FROM loads`, `{"miles": 1}`), b.check(`SELECT strpos(schema_to_xml('public', true, true, '')::text, 'SECRET')`, "0"))
 }
 
 func TestBillingGoesOnAfterAFilteredTableIsDropped(t *testing.T) {
@@ -181,4 +183,16 @@ func TestATriggerThatAltersAPreviousValueIsNoticedBeforeItsCommit(t *testing.T) 
 	adding(0)
 	b.run(loads).exits(0, "")
 	must(t, b.check(`SELECT sum(coalesce(miles, 0) - coalesce(before_miles, 0)) FROM books_closed_periods, loads_in_period(period_end)`, "5"))
+}
+
+func TestASecretOutlastsTheTableThatNeededIt(t *testing.T) {
+	b := startBooks(t)
+	const loads = `loads: {prefix: load/}`
+	b.run(loads+`, fees: {prefix: fee/, where: value.final}`).exits(0, "")
+	b.run(loads, "--drop=fees").exits(0, "")
+	const corrected = loads + `, due: {prefix: fee/, where: value.due}`
+	other := b
+	other.secret += "0"
+	other.run(corrected).exits(1, "another RANGEFEED_MASK_KEY")
+	b.run(corrected).exits(0, "")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,6 +73,12 @@ func (s *partitions) checkSettings(stored Progress, mayCorrect bool) error {
 		return Fatal(errors.New("the sink's progress is damaged; restore it, or load a new destination"))
 	case stored.Settings != s.settings:
 		return Fatal(fmt.Errorf("the destination was loaded with [%s], not [%s]; use the old settings, or load a new destination", stored.Settings, s.settings))
+	}
+	stored.Tables = maps.Clone(stored.Tables)
+	for _, table := range stored.Unproved { // It has sent no value, so its rules can still be corrected.
+		if mayCorrect && s.schema.has(table) && tables.DifferOnlyInRules(stored.Tables[table], s.schema.Tables[table]) {
+			stored.Tables[table] = s.schema.Tables[table]
+		}
 	}
 	err := s.schema.checkEdit(stored.Schema, func(table string) bool {
 		if slices.Contains(s.cfg.Drop, table) { // No period has counted a change of such a table.

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,7 @@ type Schema struct {
 	// were still blank or loading. Their names are never used again, so that no
 	// query can find another meaning, or stale rows, under an old name.
 	Dropped []string `json:"dropped"`
-	// Fingerprint is the secret's, if a table withholds anything. It is stored before anything is sealed with that secret.
+	// Fingerprint is the secret's, if a table has ever withheld anything. It is stored before anything is sealed with that secret.
 	Fingerprint string `json:"secret_fingerprint,omitempty"`
 }
 
@@ -47,6 +48,7 @@ func (s Schema) Equal(other Schema) bool {
 // After returns s as it is stored in the place of an earlier schema.
 func (s Schema) After(stored Schema) Schema {
 	s.Dropped = slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored.Dropped, s.Dropped))))
+	s.Fingerprint = cmp.Or(s.Fingerprint, stored.Fingerprint) // What a dropped table has had sealed outlasts it.
 	return s
 }
 

@@ -27,10 +27,11 @@ func (g *spellingGuard) resume(ctx context.Context, p Progress) error {
 	g.unproved = map[string]*tables.Spelling{}
 	for _, t := range g.needs.Tables.Tables {
 		_, begun := p.Since[t.Name]
-		if err := t.CheckNew(); err != nil && !p.has(t.Name) {
+		unproved := slices.Contains(p.Unproved, t.Name)
+		if err := t.CheckNew(); err != nil && (!p.has(t.Name) || unproved) {
 			return Fatal(err)
 		}
-		if s := t.Spelling(); !s.Proved() && (!begun || slices.Contains(p.Unproved, t.Name)) {
+		if s := t.Spelling(); !s.Proved() && (!begun || unproved) {
 			g.unproved[t.Name] = s
 		}
 	}

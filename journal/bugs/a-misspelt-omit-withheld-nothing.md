@@ -17,6 +17,10 @@ A new table's `where` may have no literal index above 0. `[0]` and negative inde
 ## The cost
 
 A correct file is refused if a field is in none of the first million keys, or is missing from the first values of a table that began empty. The error gives the `optional` setting that cures it. Each partition reads up to a million keys once.
-A field inside a predicate, as in `any(value.stops, .hazmat)`, is not checked.
 
 The tests are `TestAMisspeltFieldIsRefusedBeforeAnythingIsSent`, `TestATableThatBeganEmptyHasItsSpellingCheckedAtItsFirstValue` and those of `tables/spelling_test.go`.
+
+## What a tester of the fix found
+
+We had followed only literal paths, so `none(value.stops, .privat)` still leaked. A name whose parent is computed is now sought at any depth.
+We had also left the cure of a table that began empty to `--drop`, which a single delete rules out. The rules of an unproved table can now be corrected in place.

@@ -6,3 +6,5 @@ A secret showed only in what had been sealed with it, which was too late. Its fi
 The fingerprint is not part of `Schema.Equal`, or an upgrade would look like an edit and hold up closes.
 
 The test is `TestOfTwoSecretsThatComeTogetherOneIsKept`.
+
+A tester of the fix dropped the only filtered table, and added its correction with a new secret. The fingerprint had gone with the table, though sealed sums had not. It now stays, as `TestASecretOutlastsTheTableThatNeededIt` shows.

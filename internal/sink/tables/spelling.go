@@ -14,7 +14,26 @@ import (
 // fields are paths by their text. Each passes through arrays, to any of their elements.
 type fields map[string][]step
 
-func (f fields) add(path []step) { f[pathText(path)] = path }
+// anyDepth begins the path of a field whose parent a condition computes, as in any(value.stops, .hazmat).
+var anyDepth = step{element: -1}
+
+func (f fields) add(path []step) {
+	if len(path) == 0 || path[0] != anyDepth {
+		f[pathText(path)] = path
+	} else if text := pathText(path[1:]); f[text] == nil {
+		f[text] = path
+	}
+}
+
+// has reports whether a path may be one of f.
+func (f fields) has(path []step) bool {
+	for _, listed := range f {
+		if n := len(path) - 1; slices.Equal(listed, path) || n > 0 && path[0] == anyDepth && n <= len(listed) && slices.Equal(listed[len(listed)-n:], path[1:]) {
+			return true
+		}
+	}
+	return false
+}
 
 // setOptional reads the setting optional.
 func (w *withholding) setOptional(node *yaml.Node) error {
@@ -50,7 +69,7 @@ func (t *Table) Spelling() *Spelling {
 
 func (s *Spelling) seek(some fields) {
 	for text, path := range some {
-		if _, optional := s.table.withheld.optional[text]; !optional {
+		if !s.table.withheld.optional.has(path) {
 			s.unseen[text] = path
 		}
 	}
@@ -69,11 +88,11 @@ func (s *Spelling) Add(key, value []byte) {
 }
 
 func hasField(raw []byte, path []step) (found bool) {
-	if len(path) == 0 {
+	if len(path) == 0 || path[0] == anyDepth && hasField(raw, path[1:]) {
 		return true
 	}
 	eachChild(raw, func(name []byte, element int, inner []byte) {
-		if element > 0 {
+		if element > 0 || path[0] == anyDepth {
 			found = found || hasField(inner, path)
 		} else if string(name) == path[0].name {
 			found = found || hasField(inner, path[1:])

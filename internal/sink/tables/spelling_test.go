@@ -10,9 +10,13 @@ import (
 func TestASpellingSeeksEachFieldThatGuardsARow(t *testing.T) {
 	const value = ` {"status":"open","none":null,"stops":[{"city":"Reno"},[{"phone":1}]],"tax id":1}`
 	for rules, want := range map[string]string{
-		`omit: [value.stops.phone, value.none], mask: {value."tax id": stars}`: "",
-		`omit: [value.phone, value.Status], mask: {value.status.code: stars}`:  "value.Status value.phone value.status.code",
-		`omit: [value.phone, value.card], optional: [value.phone]`:             "value.card",
+		`omit: [value.stops.phone, value.none], mask: {value."tax id": stars}`:        "",
+		`omit: [value.phone, value.Status], mask: {value.status.code: stars}`:         "value.Status value.phone value.status.code",
+		`omit: [value.phone, value.card], optional: [value.phone]`:                    "value.card",
+		`where: 'none(value.stops, .sity == .city) && all(value.stops, {#.zip > 0})'`: "value.sity value.zip",
+		`where: 'none(value.stops, .zip)', optional: [value.stops.zip]`:               "",
+		`where: 'get(value, "a") != 1 && "b" not in value && "c" in value.stops'`:     "value.a value.b",
+		`where: 'let s = value.stops[0]; s.a != value.stops[len(value.stops) - 1].b'`: "value.a value.b",
 		`keep: [value.phone]`: "",
 		`where: 'value.stauts != "draft" && value["tax id"] > 0.5'`:          "value.stauts",
 		`where: 'value.stops[0].city != get(value.stops, 1).town'`:           "value.stops.town",

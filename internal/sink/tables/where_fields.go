@@ -26,6 +26,18 @@ func (r *reads) Visit(node *ast.Node) {
 			r.paths[*node] = slices.Concat(path, by)
 		}
 	}
+	member := func(from, property ast.Node) {
+		name, byName := property.(*ast.StringNode)
+		if _, ofValue := r.paths[from]; byName && !ofValue {
+			r.paths[from] = []step{anyDepth}
+		}
+		switch property.(type) {
+		case *ast.StringNode:
+			extend(from, step{name: name.Value})
+		case *ast.IntegerNode, *ast.UnaryNode: // The latter counts from the end.
+			extend(from)
+		}
+	}
 	switch n := (*node).(type) {
 	case *ast.IdentifierNode:
 		if n.Value == "value" {
@@ -36,24 +48,18 @@ func (r *reads) Visit(node *ast.Node) {
 	case *ast.BinaryNode:
 		if n.Operator == "??" {
 			delete(r.paths, n.Left)
+		} else if path, ofValue := r.paths[n.Right]; n.Operator == "in" && ofValue && len(path) == 0 {
+			member(n.Right, n.Left)
 		}
 	case *ast.BuiltinNode:
 		if n.Name == "get" && len(n.Arguments) == 2 {
-			if _, byNumber := n.Arguments[1].(*ast.IntegerNode); byNumber {
-				extend(n.Arguments[0])
-			}
+			member(n.Arguments[0], n.Arguments[1])
 		}
 	case *ast.MemberNode:
-		switch property := n.Property.(type) {
-		case *ast.StringNode:
-			extend(n.Node, step{name: property.Value})
-		case *ast.UnaryNode: // It counts from the end.
-			extend(n.Node)
-		case *ast.IntegerNode:
-			extend(n.Node)
-			if _, computed := n.Node.(*ast.BuiltinNode); property.Value > 0 && !computed {
-				r.ambiguous = n
-			}
+		member(n.Node, n.Property)
+		index, byNumber := n.Property.(*ast.IntegerNode)
+		if _, computed := n.Node.(*ast.BuiltinNode); byNumber && index.Value > 0 && !computed {
+			r.ambiguous = n
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -147,6 +148,13 @@ func (w *withholding) settings() string {
 	}
 	return " withholds=(" + strings.Join(texts, "; ") + ")"
 }
+
+// DifferOnlyInRules reports whether two texts that begin with a table's Settings both withhold, and are otherwise the same.
+func DifferOnlyInRules(a, b string) bool {
+	return rulesText.ReplaceAllString(a, " withholds") == rulesText.ReplaceAllString(b, " withholds")
+}
+
+var rulesText = regexp.MustCompile(`(?s) withholds=\(.*\)`)
 
 // UseMaskKey sets the Secret. It must be called before the Set is used, and fails if a table that withholds anything lacks one.
 func (s *Set) UseMaskKey(key string) error {
