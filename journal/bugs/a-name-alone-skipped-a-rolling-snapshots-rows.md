@@ -17,3 +17,7 @@ A tester of the core repeated it under a name that had acknowledged before, and 
 Every snapshot now marks its name, and only a later acknowledgement of a whole checkpoint clears the mark. The test is `TestAnOldNameAloneResumesOnlyOnceItHasAcknowledgedItsNewSnapshot`.
 
 The refusal also failed the fault runs, whose roaming consumers share one name. The checker now accepts it for a connection by name alone, if a snapshot had been asked for under that name.
+That is weaker than before, since a mark that never cleared would pass the fault runs. Only the conformance tests would catch that.
+
+A tester of this fix found that Python's `feed.ack()` acknowledged `from` amid a rolling snapshot, which cleared the mark. It now waits for a checkpoint.
+A program that itself acknowledges the snapshot's timestamp still clears the mark, since that is how a reader says that it has all the rows.

@@ -194,8 +194,10 @@ class FeedTest(unittest.TestCase):
 
     def test_a_snapshot_is_acknowledged_once_it_is_complete(self) -> None:
         consumer = {"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}
-        feed = self.serve([Row(b"a", b"1"), checkpoint(10), END], [consumer]).read(consumer="c", snapshot=True)
-        self.assertEqual([feed.ack() or len(self.bodies) for _ in feed], [0, 1])
+        for rolling in (False, True):
+            client = self.serve([Row(b"a", b"1"), checkpoint(10), END], [consumer])
+            feed, before = client.read(consumer="c", snapshot="rolling" if rolling else True), len(self.bodies)
+            self.assertEqual([feed.ack() or len(self.bodies) - before for _ in feed], [0, 1])
 
     def test_a_position_covers_exactly_what_a_loop_has_been_given(self) -> None:
         events = [A, B, C, checkpoint(14, A, B, C), END]
