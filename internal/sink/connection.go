@@ -282,7 +282,7 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 	if p, err = r.discards.noteDiscards(ctx, p, len(givenUp) > 0); err != nil {
 		return p, err
 	}
-	p.Unproved = r.spelling.tables()
+	p.Unproved = r.spelling.unprovedIn(p)
 	p = p.withRequirements()
 	sealed, err := p.withLoadSealed(r.needs.Tables)
 	if err != nil {

@@ -49,6 +49,14 @@ func (g *spellingGuard) resume(ctx context.Context, p Progress) error {
 // tables returns those that are not proved.
 func (g *spellingGuard) tables() []string { return slices.Sorted(maps.Keys(g.unproved)) }
 
+// unprovedIn returns p.Unproved as it is to be stored. A proof of corrected rules says nothing of those that p still has.
+func (g *spellingGuard) unprovedIn(p Progress) []string {
+	uncorrected := slices.DeleteFunc(slices.Clone(p.Unproved), func(table string) bool {
+		return g.unproved[table] != nil || p.Tables[table] == g.schema.Tables[table]
+	})
+	return append(g.tables(), uncorrected...)
+}
+
 func (g *spellingGuard) note(key, value []byte) {
 	if t := g.needs.Tables.Lookup(key); t != nil && g.unproved[t.Name] != nil {
 		g.unproved[t.Name].Add(key, value)
