@@ -40,6 +40,8 @@ test:
 
 # This test sleeps for eleven minutes, so it runs beside the others.
 SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
+# This one judges real time while it fills some cores, so it runs alone.
+HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$
 
 test-integration:
 	integration/fetch.sh
@@ -65,14 +67,15 @@ test-tutorial:
 	go test -tags integration -run Tutorial ./docs
 
 test-heavy:
-	integration/heavy.sh '$(SLEEPER)'
+	integration/heavy.sh '$(SLEEPER)|$(HUNGRY)'
 
 # "make test" has the first 250. The simulation has a clock of its own, so it can give way to other tests.
 test-more-seeds:
 	nice go test -timeout 30m ./internal/lab/sim -run '^TestOddSeedsInPlaintext$$' -seed 251 -plaintext-seeds 750
 
-# It needs the cores to itself.
+# These need the cores to themselves.
 test-overload:
+	go test -tags integration -run '$(HUNGRY)' ./internal/lab/hostile
 	go test -tags overload -timeout 30m -v ./internal/lab/surge
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.

@@ -34,7 +34,7 @@ Each later one has its figures in its own file in [bugs/](bugs).
 - **Scans of collected garbage can keep a store's other scans waiting,** and its reads of over 64 keys. It takes 32 at once, on four connections. Other long scans give up their turn, but the engine [crosses garbage in one move](bugs/long-scans-starved-the-loop.md), which has taken up to 2 s. Reads of fewer keys, writes and the checkpoint go on.
 - **A capture node whose budgets are too small for a transaction keeps its readers waiting,** since it [serves each from the stores](bugs/a-cramped-capture-node-keeps-its-readers-waiting.md): with `--disk 8MiB` on two or three cores, 4 to 7 s for a value of 4 MiB, and over 45 s for 100 MB. Only half of the disk is for changes that wait, so 128 MiB can be too little for those too. The defaults are far larger.
 
-**Tests that need their cores.** The row "our own client recovers" in [`internal/lab/surge`](../internal/lab/surge/surge_test.go) has no mark, and [measures its cores first](bugs/a-test-of-recovery-offered-more-than-the-stores-carried.md). It can fail if other work then takes most of the seven. Its ordinary load is then [an overload that never ends](bugs/an-overload-outlasted-its-cause-in-the-client.md), in which nothing may commit. `make test-integration` runs it alone. `TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon` has none either, and judges real time too. With three busy processes on each core it has [reached 1.5 s](bugs/a-new-leaders-pushes-waited-for-ticks.md) of the 2 that are allowed.
+**Tests that need their cores.** The row "our own client recovers" in [`internal/lab/surge`](../internal/lab/surge/surge_test.go) has no mark, and [measures its cores first](bugs/a-test-of-recovery-offered-more-than-the-stores-carried.md). It can fail if other work then takes most of the seven. Its ordinary load is then [an overload that never ends](bugs/an-overload-outlasted-its-cause-in-the-client.md), in which nothing may commit. `make test-integration` runs it alone. `TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon` has none either, and judges real time too. With three busy processes on each core it has [reached 1.5 s](bugs/a-new-leaders-pushes-waited-for-ticks.md) of the 2 that are allowed, so it runs alone too.
 
 **Not measured.** A replay of a gap that lies hours back has not been measured at Harborline's size. On four stores of 8 GB, [one run](past-runs.md#an-old-gap) read it at 13 times the live rate.
 

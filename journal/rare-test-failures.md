@@ -45,13 +45,27 @@ For the first we had suspected the engine's pause in rewriting values, and then 
 The stalled feed had been put down to load, first to [a slow answer from control](bugs/one-slow-answer-let-a-stalled-feed-send-on.md) and then by us to a node that falls behind.
 Printing each batch's size showed that it depended on the seed. It failed 7 runs of 90 before the fix, and none of 320 after. So replay a failure's seed before blaming the machine.
 
-## What is left
+## Only a measured stall is an excuse
 
-These failed once each, when their processes were stopped or had a small part of a core. We did not change them.
+Several of those cures retried until one try passed, or believed the product's own warnings, so they could hide a fault that comes and goes. Other tests still had one try, or a fixed limit.
+[`internal/lab/stall`](../internal/lab/stall/stall.go) now measures the machine. A process of its own sleeps for 10 ms at a time and syncs a file, and adds up each delay of over 10 ms.
+A goroutine would be simpler, but a product that runs inside the test could delay that, and so excuse itself.
 
-- `TestOurWriterCommitsWithARoundTripOf300Milliseconds` has one try, which a stall can have rolled back. So has `large-split` among the harsh scenarios.
-- `TestTheRunbooksUpgradeHasAWayBackUntilItIsFinalized` is refused if a control node misses the roll call.
-- `TestConcurrentRequestsOnFewRangesAllTakeEffect` fails if there is no oracle for three seconds.
-- `TestRefusalsAfterTheDeathOfACaptureNodeDoNotWaitForEachOther` and `TestStoresCanJoinAndRestartAfterManyDisksHaveBeenReplaced` give a crowd of calls 50 and 20 s. Starved control nodes did not get through those.
+| Tests | What they do now |
+|---|---|
+| `ready` during hand-overs, the blamed link, the overlong request and the overwrite | The first try must pass, unless a stall was measured |
+| The commits at 300 ms and over a narrow link, those past a silent store, and the harsh scenarios | They try again only after a second of stalls. An unclean history always fails |
+| The crowds of refusals and of joins, the empty stretch, the replies of a closed connection and the silent store | They keep their limits, and the stalls do not count |
+| The narrow links | They have 20 s again, without the stalls. A new leader earns a copy only after a stall |
+| The conformance tests' `status` | It waits 5 s for an oracle, without the stalls |
+| The uneven racks | The right oracle must stay for 2 s |
+| `TestAdmin` | Only a measured stall excuses an uneven scatter or a slow store. It still scatters again on the same cluster |
+| The copies of control, the slow control and the old gap | They also copy running stores, bound what a warm feed sends, and bound the keys stepped over |
+
+On a machine that is always crowded there is always some stall, so the first row is strict only on a quiet one.
+
+Two tests failed as an operator would have, so [the product changed](bugs/a-short-gap-in-control-refused-an-operator.md).
+
+Control's tests free each port before they use it. We left that, since on Linux each process has a loopback address of its own, and the system does not hand out those ports.
 
 A test that is marked as a known bug cannot fail by passing. It does fail if it ends with another symptom than its own.

@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 // limit is far above what a failover takes, and below the 14 s of the client's defaults.
@@ -36,21 +37,21 @@ func TestCommitsGetPastASilentStoreAndASilentOracle(t *testing.T) {
 
 	round := 0
 	writeAndRead := func(when string) {
-		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		ctx, cancel := stall.Context(t, limit)
 		defer cancel()
 		round++
-		began, value := time.Now(), fmt.Append(nil, round)
-		txn, err := db.Begin()
-		if err == nil {
-			err = txn.Set([]byte("k"), value)
+		watch, value := stall.Start(t), fmt.Append(nil, round)
+		watch.Retry(time.Second, func() error { // A failover and such a stall can use up its time to live.
+			txn, err := db.Begin()
+			if err != nil {
+				return err
+			}
+			return errors.Join(txn.Set([]byte("k"), value), txn.Commit(ctx))
+		})
+		if watch.Elapsed() > limit {
+			t.Fatalf("%s: it took %s", when, watch.Elapsed())
 		}
-		if err == nil {
-			err = txn.Commit(ctx)
-		}
-		if err != nil || time.Since(began) > limit {
-			t.Fatalf("%s: %v after %s", when, err, time.Since(began))
-		}
-		t.Logf("%s: committed in %s", when, time.Since(began))
+		t.Logf("%s: committed in %s", when, watch.Elapsed())
 		now, err := db.GetTimestamp(ctx)
 		if err != nil {
 			t.Fatal(err)

@@ -12,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/control"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -86,7 +87,7 @@ func TestRefusalsAfterTheDeathOfACaptureNodeDoNotWaitForEachOther(t *testing.T) 
 	awaitCapture(false)
 
 	f.stores[0].ShutPort()
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+	ctx, cancel := stall.Context(t, 50*time.Second)
 	defer cancel()
 	refusals := make([]error, 128) // One after another, they would take longer than that.
 	for i := range refusals {

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // moveThroughStall moves the replica that leads key's range, through a node that is not the oracle.
@@ -91,4 +93,29 @@ func TestAMoveThatHasTakenEffectWaitsForAQuorumToRecordIt(t *testing.T) {
 			n.Resume()
 		}
 	})
+}
+
+func TestAnOperatorsRequestsWaitOutAStallOfControl(t *testing.T) {
+	c, _ := startWithSlowStores(t)
+	ctx, admin := bounded(t), must(client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()[:1]}))(t)
+	defer admin.Close()
+	during := func(stalled []*cluster.Node, d time.Duration, request func() error) error {
+		var resumed sync.WaitGroup
+		defer resumed.Wait()
+		for _, n := range stalled {
+			n.Pause()
+			resumed.Go(func() {
+				time.Sleep(d)
+				n.Resume()
+			})
+		}
+		return request()
+	}
+	check(t, during(c.Controls[1:], 4*time.Second, func() error { return admin.Split(ctx, []byte("m")) }))
+	must(adminOf(t, c).WaitReady(ctx, 4, 0))(t)
+	// Every control node supports this version, so a whole roll call leaves only the roster to refuse it.
+	err := during(c.Controls[2:], 2*time.Second, func() error { return admin.FinalizeUpgrade(ctx, uint32(version.First)) })
+	if err == nil || strings.Contains(err.Error(), "out of touch") {
+		t.Errorf("going back to the first version gave %v", err)
+	}
 }

@@ -29,6 +29,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 	"github.com/rangefeed/rangefeed/internal/version"
 )
 
@@ -379,7 +380,7 @@ func TestHTTPHeadersAndBodiesAreBounded(t *testing.T) {
 // A reader takes a reply that is cut short for a failure of the node, and would ask again for ever.
 func TestTheRefusalOfAnOverlongRequestArrivesWhole(t *testing.T) {
 	n := start(t, Config{})
-	eventually(t, "the refusal is read to its end", func() bool {
+	stall.Start(t).Retry(stall.Any, func() error {
 		c := connect(t, n)
 		defer c.Close()
 		fmt.Fprintf(c, "GET /healthz?prefix=%s HTTP/1.1\r\nHost: localhost\r\n\r\n", strings.Repeat("a", 2*maxHeaderBytes))
@@ -387,7 +388,10 @@ func TestTheRefusalOfAnOverlongRequestArrivesWhole(t *testing.T) {
 		if err == nil {
 			_, err = io.ReadAll(resp.Body)
 		}
-		return err == nil && resp.StatusCode == http.StatusRequestHeaderFieldsTooLarge
+		if err == nil && resp.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+			t.Fatalf("the request got %s", resp.Status)
+		}
+		return err
 	})
 }
 

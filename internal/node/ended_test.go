@@ -9,6 +9,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/net/http2"
+
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 const frameBytes = 16 << 10
@@ -136,9 +138,9 @@ func TestADeadlineDoesNotKeepTheRepliesOfAClosedConnection(t *testing.T) {
 		p.conn.Close()
 	}
 	eventually(t, "they are closed", func() bool { return n.limiter.open() == 1 })
-	began := time.Now()
+	watch := stall.Start(t)
 	eventually(t, "their replies are free", func() bool { return liveHeap() < before+2*replyBytes })
-	if took := time.Since(began); took > 5*time.Second { // Other timers bring a sweep about in the end.
+	if took := watch.Elapsed(); took > 5*time.Second { // Other timers bring a sweep about in the end.
 		t.Errorf("that took %s", took)
 	}
 }

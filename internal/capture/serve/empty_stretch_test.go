@@ -8,6 +8,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -35,8 +36,8 @@ func TestASnapshotCrossesRangesWithoutRowsWhileLeadersMove(t *testing.T) {
 	at := w.commit(put("z", "last"))
 	f := w.start(unsharded, func(c *serve.Config) { c.ScanTurn, c.History = turn, emptyStretch{w, turn / 2} })
 	l := f.feed("snapshot=true&from=%s&until=%[1]s", at)
-	for began := time.Now(); l.next().Type != "row"; {
-		if time.Since(began) > 25*turn {
+	for watch := stall.Start(t); l.next().Type != "row"; {
+		if watch.Elapsed() > 25*turn {
 			t.Fatalf("no row has come in %s, though the stretch takes %s to read", 25*turn, turn/2)
 		}
 	}

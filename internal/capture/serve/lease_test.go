@@ -106,3 +106,21 @@ func TestAnAnswerThatWasOvertakenDoesNotShortenTheLease(t *testing.T) {
 		}
 	})
 }
+
+func TestAFeedThatHasEarnedLargePortionsStopsWithItsLease(t *testing.T) {
+	var silent atomic.Bool
+	withLease(t, func(int64) time.Duration {
+		if silent.Load() {
+			return time.Hour
+		}
+		return 350 * time.Millisecond
+	}, func(t *testing.T, l *lease, _ *tardyControl) {
+		use := new(leaseUse)
+		sendOnFor(t.Context(), l, use, 10*time.Second)
+		silent.Store(true)
+		since := time.Now()
+		if sent, last := sendOnFor(t.Context(), l, use, 10*time.Second); sent == 0 || sent > 50 || last.Sub(since) > timeline.Lease {
+			t.Errorf("the feed sent %d MiB, the last %s after control fell silent", sent, last.Sub(since))
+		}
+	})
+}

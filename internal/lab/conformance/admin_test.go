@@ -6,13 +6,13 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 type placed struct {
@@ -33,6 +33,7 @@ func (s site) place(format string, args ...any) placed {
 
 func TestAdmin(t *testing.T) {
 	s := startSite(t, cluster.Config{Controls: 3, Stores: 5, Captures: 2})
+	watch := stall.Start(t)
 	s.run("a new cluster", testNewCluster)
 	// Not the oracle's node, which would have the least to do.
 	for _, s.control = range s.ControlAddrs() {
@@ -40,7 +41,7 @@ func TestAdmin(t *testing.T) {
 			break
 		}
 	}
-	s.run("ranges", testRanges)
+	s.run("ranges", func(s site) { testRanges(s, watch) })
 	s.run("bad input", testBadAdminInput)
 	s.run("gc", testGC)
 }
@@ -82,17 +83,8 @@ func (s site) leaderChanges() (changes float64) {
 	return changes
 }
 
-// signsOfStalls counts those, and all nodes' warnings.
-func (s site) signsOfStalls() float64 {
-	signs := s.leaderChanges()
-	for _, n := range s.Nodes() {
-		signs += float64(strings.Count(string(must(os.ReadFile(n.Log))), "level=WARN"))
-	}
-	return signs
-}
-
-func testRanges(s site) {
-	live, calm := s.feed(""), s.signsOfStalls()
+func testRanges(s site, watch stall.Watch) {
+	live := s.feed("")
 	var want []event
 	write := func() { want = append(want, s.commit("a", "1", "m", "1", "n", "1", "z", "1")...) }
 	write()
@@ -141,7 +133,8 @@ func testRanges(s site) {
 		s.call(s.control, `POST /v1/ranges/split {"keys":%s,"scatter":true}`, list).is(200)
 		st := s.status()
 		for _, store := range st.Stores {
-			short := (store.Leaders < 5 || store.Replicas < 20) && store.State != "slow" // At most one is, and that is given nothing.
+			excused := store.State == "slow" && watch.Stalled() > 0 // At most one is, and that is given nothing.
+			short := (store.Leaders < 5 || store.Replicas < 20) && !excused
 			if short || st.Ranges != 63 || st.Leaderless+st.UnderReplicated != 0 {
 				s.Logf("after scattering: %+v", st)
 				return false
@@ -151,8 +144,8 @@ func testRanges(s site) {
 	}
 	if !scatter() {
 		// A store that stalls loses its leaders. Nothing else is an excuse.
-		if s.signsOfStalls() == calm {
-			s.Fatal("the scatter was uneven, though no node has stalled")
+		if watch.Stalled() == 0 {
+			s.Fatal("the scatter was uneven, though the machine has not stalled")
 		}
 		s.eventually("a scatter is even", scatter)
 	}

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 // A rack has one control node, and the stores that cluster.Config gives it.
@@ -114,8 +116,17 @@ func TestTheFeedGoesOnAcrossABrokenLinkBetweenUnevenRacks(t *testing.T) {
 	}
 	// An oracle that stalls for a moment is replaced, and must then come back.
 	link := fmt.Sprintf("between rack r1 and store %d in rack r3", s.storeID(near.stores[0]))
-	s.eventually("each control node in turn names the link, and that oracle", func() bool {
+	settled := func() bool {
 		return !slices.ContainsFunc(s.Controls, func(n *cluster.Node) bool { return s.awaitLink(n, link).Oracle != third.control.Addr() })
+	}
+	stall.Start(t).Retry(stall.Any, func() error {
+		s.eventually("each control node in turn names the link, and that oracle", settled)
+		for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
+			if !settled() {
+				return errors.New("the oracle has moved again")
+			}
+		}
+		return nil
 	})
 	if out := string(s.rangefeed(0, "status")); !strings.Contains(out, "BROKEN between") || strings.Contains(out, "no quorum") {
 		t.Errorf("status says:\n%s", out)
@@ -131,7 +142,7 @@ func TestACaptureNodeThatMissesALeaderBlamesTheLinkUntilThatStoreDies(t *testing
 	link := fmt.Sprintf("between capture node %s and store %d", s.Captures[0].Addr(), id)
 	mend := func() {}
 	// After a stall of the machine, another cause may be given for a moment. The link is then mended, and cut again.
-	s.eventually("the first status that names the link blames it, and so does the next heartbeat", func() bool {
+	stall.Start(t).Retry(stall.Any, func() error {
 		mend()
 		s.awaitStatus(s.Controls[0], "all is well", func(status *client.ClusterStatus) bool { return status.Ready && len(status.BrokenLinks) == 0 })
 		s.place(`transfer {"key":"a","to":%d}`, id)
@@ -141,11 +152,12 @@ func TestACaptureNodeThatMissesALeaderBlamesTheLinkUntilThatStoreDies(t *testing
 			return c.Address == s.Captures[0].Addr() && c.HeldBy != nil && c.HeldBy.Cause == "broken_link" && c.HeldBy.Store == uint64(id)
 		})
 		if !blamed {
-			return false
+			return errors.New("the first status that names the link does not blame it")
 		}
-		h := s.feed("from=%d", s.now()).await("heartbeat").HeldBy
-		t.Logf("a heartbeat says that the checkpoint is held by %+v", h)
-		return h != nil && h.Cause == "broken_link" && h.Store == id
+		if h := s.feed("from=%d", s.now()).await("heartbeat").HeldBy; h == nil || h.Cause != "broken_link" || h.Store != id {
+			return fmt.Errorf("the next heartbeat says that the checkpoint is held by %+v", h)
+		}
+		return nil
 	})
 	s.eventually("the page names the link", func() bool { return strings.Contains(s.text(s.control, "/overview"), link) })
 	s.Stores[0].Kill()

@@ -2,18 +2,20 @@ package conformance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 func TestReadyDoesNotFlickerWhileLeadersAreHandedOver(t *testing.T) {
 	const lanes, rangesPerLane, samples = 4, 50, 30
 	s := startSite(t, cluster.Config{Captures: 1})
-	admin := s.admin(s.control)
+	admin, watch := s.admin(s.control), stall.Start(t)
 	var keys [][]byte
 	for i := range lanes * rangesPerLane {
 		keys = append(keys, fmt.Appendf(nil, "%04d", i))
@@ -37,14 +39,13 @@ func TestReadyDoesNotFlickerWhileLeadersAreHandedOver(t *testing.T) {
 	}
 	s.eventually("leaders are moving", func() bool { return transfers.Load() > lanes })
 	// On starved cores a store can really be behind or unheard for a while. The count then begins again.
-	s.eventually("every sample is ready while leaders move", func() bool {
-		before := transfers.Load()
-		for i := range samples {
-			if status, err := admin.Status(s.context()); err != nil || !status.Ready {
-				t.Logf("not ready after %d samples and %d transfers: %v", i, transfers.Load()-before, err)
-				return false
+	watch.Retry(stall.Any, func() error {
+		before, ctx := transfers.Load(), s.context()
+		for i := 0; i < samples || transfers.Load()-before < samples; i++ {
+			if status, err := admin.Status(ctx); err != nil || !status.Ready {
+				return errors.Join(fmt.Errorf("not ready after %d samples and %d transfers", i, transfers.Load()-before), err)
 			}
 		}
-		return transfers.Load()-before >= samples
+		return nil
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 // patience is how long a test waits for what must happen, on a slow machine.
@@ -205,14 +206,16 @@ type status struct {
 	}
 }
 
-// status waits out an election among the control nodes, which any stall of the machine can cause.
+// status waits out an election among the control nodes, which any stall of the machine can cause, but no longer absence of an oracle.
 func (s site) status() status {
 	s.Helper()
+	const failover = 5 * time.Second
 	var r reply
+	watch := stall.Start(s.T)
 	s.eventually("control has a quorum and an oracle", func() bool {
 		r = s.call(s.control, "GET /v1/status")
 		electing := strings.Contains(r.Error.Message, "quorum of control nodes") || strings.Contains(r.Error.Message, "there is no oracle")
-		return r.status != http.StatusServiceUnavailable || !electing
+		return r.status != http.StatusServiceUnavailable || !electing || watch.Elapsed() > failover
 	})
 	return decode[status](r)
 }

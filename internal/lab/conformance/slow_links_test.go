@@ -13,6 +13,8 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 const (
@@ -32,22 +34,19 @@ func namesOf(nodes []*cluster.Node) (names []string) {
 	return names
 }
 
-func (s site) withinSlowPatience() context.Context {
-	ctx, cancel := context.WithTimeout(s.Context(), slowPatience)
-	s.Cleanup(cancel)
-	return ctx
-}
-
-// narrow limits a link. The result requires that it has been busy for slowPatience at most, which takes two and a half copies of
-// the largest value. It goes by the bytes, since a crowded machine leaves the link idle. Each new leader needs one copy more.
+// narrow limits a link. The result requires that it has been needed for slowPatience at most, which takes two and a half copies of
+// the largest value. The machine's stalls do not count, and each new leader that one causes needs a copy more.
 func (s site) narrow(rig *fault.Rig, from, to []string) (checkCopies func()) {
 	var carried atomic.Int64
-	before := s.leaderChanges()
+	watch, before := stall.Start(s.T), s.leaderChanges()
 	rig.Apply(fault.Rule{From: from, To: to, BytesPerSec: narrowBytesPerSec, Carried: &carried})
 	return func() {
-		changes := int64(s.leaderChanges() - before)
-		if carried.Load() > int64(slowPatience/time.Second)*narrowBytesPerSec+changes*largestValueBytes {
-			s.Errorf("the narrow link has carried %d bytes, with %d changes of leader", carried.Load(), changes)
+		took, limit, changes := watch.Elapsed(), slowPatience, int64(s.leaderChanges()-before)
+		if watch.Stalled() > 0 {
+			limit += time.Duration(changes*largestValueBytes/narrowBytesPerSec) * time.Second
+		}
+		if took > limit || carried.Load() > int64(limit/time.Second)*narrowBytesPerSec {
+			s.Errorf("the narrow link has carried %d bytes in %s and %s of stalls, with %d changes of leader", carried.Load(), took, watch.Stalled(), changes)
 		}
 	}
 }
@@ -74,18 +73,17 @@ func (s site) readsOneChange(cfg client.Config, from, until ts) {
 	}
 }
 
-// commitsOneValue requires that a client which is opened now commits a value before ctx ends.
-func (s site) commitsOneValue(ctx context.Context, size int) {
+// commitsOneValue requires that a client which is opened now commits a value at its first try, unless the machine stalls.
+func (s site) commitsOneValue(size int) {
 	s.Helper()
-	db, err := kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()})
-	s.must(err)
-	s.Cleanup(func() { db.Close() })
-	txn, err := db.Begin()
-	s.must(err)
-	s.must(txn.Set([]byte("doc"), []byte(strings.Repeat("x", size))))
-	if err := txn.Commit(ctx); err != nil {
-		s.Fatalf("the commit failed: %v", err)
-	}
+	stall.Start(s.T).Retry(time.Second, func() error {
+		db, err := kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()})
+		s.must(err)
+		s.Cleanup(func() { db.Close() })
+		txn, err := db.Begin()
+		s.must(err)
+		return errors.Join(txn.Set([]byte("doc"), []byte(strings.Repeat("x", size))), txn.Commit(s.context()))
+	})
 }
 
 func TestALargeValueReachesCaptureOverANarrowLink(t *testing.T) {
@@ -109,7 +107,10 @@ func TestALargeValueReachesTheGoReaderOverANarrowLink(t *testing.T) {
 func TestOurWriterCommitsWithARoundTripOf300Milliseconds(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: 300 * time.Millisecond})
-	s.commitsOneValue(s.withinSlowPatience(), 10)
+	watch := stall.Start(t)
+	if s.commitsOneValue(10); watch.Elapsed() > slowPatience {
+		t.Errorf("the commit took %s", watch.Elapsed())
+	}
 }
 
 func TestOurWriterCommitsWithARoundTripOf600MillisecondsToEveryNode(t *testing.T) {
@@ -128,6 +129,19 @@ func TestOurWriterCommitsWithARoundTripOf600MillisecondsToEveryNode(t *testing.T
 	}
 }
 
+func TestOurWriterLosesNoTransactionWhenTheStoresBecomeDistant(t *testing.T) {
+	if knownbug.Expected(t, "A Go writer can lose a transaction when its round trip to the stores jumps", "the first distant commit failed: .*(SelfRolledBack|TxnLockNotFound)") {
+		return
+	}
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	s.commit("doc", "near")
+	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: 300 * time.Millisecond})
+	txn := must(s.db.Begin())
+	if err := errors.Join(txn.Set([]byte("doc"), []byte("far")), txn.Commit(s.context())); err != nil {
+		t.Errorf("the first distant commit failed: %v", err)
+	}
+}
+
 func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	s.commit("doc", "near")
@@ -138,7 +152,7 @@ func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
 		txn := must(s.db.Begin())
 		return errors.Join(txn.Set(fmt.Append(nil, txn.StartTS()), []byte("far")), txn.Commit(ctx))
 	}
-	s.commit("doc", "far") // The client may take a store that has just become distant for silent, and lose this transaction.
+	s.commit("doc", "far")
 	each(s.Stores, (*cluster.Node).Kill)
 	_ = commit(3 * time.Second) // This makes the client doubt every store.
 	s.must(errors.Join(s.Start(), s.WaitReady(s.context())))
@@ -150,5 +164,5 @@ func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
 func TestOurWriterCommitsALargeValueOverANarrowLink(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	defer s.narrow(rig, outside, namesOf(s.Stores))()
-	s.commitsOneValue(s.context(), largestValueBytes)
+	s.commitsOneValue(largestValueBytes)
 }

@@ -30,6 +30,7 @@ type store struct {
 	ranges  int
 	latency atomic.Int64
 	reads   atomic.Int64
+	stepped atomic.Int64
 }
 
 type slowFile struct {
@@ -72,7 +73,27 @@ func (s *store) write(rangeIndex, row int, ts timestamp.TS, value []byte) {
 	new(mvcc.Writer).Write(s.engine, mvcc.Version{Key: key, TS: ts, Start: ts - 1, Kind: mvcc.Put, Value: value})
 }
 
-func (s *store) View() (engine.View, timestamp.TS) { return s.engine.View(), 0 }
+func (s *store) View() (engine.View, timestamp.TS) { return countingView{s.engine.View(), s}, 0 }
+
+// A countingView adds up the keys that its iterators step over.
+type countingView struct {
+	engine.View
+	s *store
+}
+
+func (v countingView) Iter(b engine.Bounds) engine.Iterator {
+	return countingIterator{v.View.Iter(b), v.s}
+}
+
+type countingIterator struct {
+	engine.Iterator
+	s *store
+}
+
+func (it countingIterator) Close() error {
+	it.s.stepped.Add(int64(it.Stepped()))
+	return it.Iterator.Close()
+}
 
 func (s *store) Led(sp span.Span) iter.Seq[scan.Range] {
 	return func(yield func(scan.Range) bool) {
@@ -109,7 +130,7 @@ func count(answers []change.Block) (n int) {
 
 // As at Harborline, each change of the gap lies in a block of its own among old rows, and they were
 // written as fast as the disk reads one block after another. The clock is simulated, so only the
-// disk and the budget's rests take time. The count of reads bounds the work.
+// disk and the budget's rests take time. The counts of reads and of keys bound the work.
 func TestAGapThatLiesHoursBackIsReadFasterThanItGrows(t *testing.T) { synctest.Test(t, readAnOldGap) }
 
 func readAnOldGap(t *testing.T) {
@@ -135,9 +156,12 @@ func readAnOldGap(t *testing.T) {
 	began := time.Now()
 	changes := count(s.scan(from, from.Add(gap), 0))
 	took, reads := time.Since(began), s.reads.Load()
-	t.Logf("a gap of %s took %s and %d reads", gap, took, reads)
+	t.Logf("a gap of %s took %s, %d reads and %d steps", gap, took, reads, s.stepped.Load())
 	if changes != ranges*changesPerRange || reads < int64(changes) || reads > int64(changes)*5/4 {
 		t.Fatalf("%d changes were found in %d reads", changes, reads)
+	}
+	if stepped := s.stepped.Load(); stepped < int64(changes) || stepped > ranges*rows/4 {
+		t.Errorf("it stepped over %d of %d keys", stepped, ranges*rows)
 	}
 	if took > gap/2 {
 		t.Errorf("a gap of %s took %s to read", gap, took)

@@ -1,0 +1,84 @@
+// Package stall measures how long the machine has kept a test's programs waiting, for a core or for the disk.
+// That, and nothing that the product says of itself, is what may excuse a test that judges real time.
+//
+// The probe is a process of its own, so a product that runs inside the test cannot delay it by crowding Go's scheduler.
+package stall
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
+)
+
+const (
+	// Any is the threshold of [Watch.Retry] that every stall reaches.
+	Any = time.Nanosecond
+	// patience is how long stalls may keep a test from a verdict.
+	patience = 3 * time.Minute
+)
+
+// A Watch is a stopwatch that tells stalls from the rest of the time.
+type Watch struct {
+	t      testing.TB
+	began  time.Time
+	before time.Duration
+}
+
+// Start returns a watch that counts from now.
+func Start(t testing.TB) Watch {
+	w := Watch{t: t}
+	w.before, w.began = w.Stalled(), time.Now()
+	return w
+}
+
+// Stalled returns the sum of the stalls so far.
+func (w Watch) Stalled() time.Duration {
+	total, err := askProbe()
+	if err != nil {
+		w.t.Errorf("the probe of stalls has failed: %v", err)
+	}
+	return total - w.before
+}
+
+// Elapsed returns the time so far, without the stalls.
+func (w Watch) Elapsed() time.Duration { return time.Since(w.began) - w.Stalled() }
+
+// Context returns a context that ends once limit has passed, without the stalls. The caller cancels it.
+func Context(t testing.TB, limit time.Duration) (context.Context, context.CancelFunc) {
+	w, ended := Start(t), make(chan struct{})
+	ctx, cancel := context.WithCancelCause(t.Context())
+	go func() {
+		defer close(ended)
+		for left := limit; left > 0 && time.Since(w.began) < limit+patience && sleep.For(ctx, max(left, 10*tick)); {
+			left = limit - w.Elapsed()
+		}
+		cancel(fmt.Errorf("%s have passed, not counting the machine's stalls", limit))
+	}()
+	return ctx, func() {
+		cancel(nil)
+		<-ended
+	}
+}
+
+// Retry requires that try succeeds. It repeats one that has failed only if the stalls add up to threshold,
+// since the watch's start for the first try, and since the try before began for any other.
+func (w Watch) Retry(threshold time.Duration, try func() error) {
+	w.t.Helper()
+	for began := time.Now(); ; {
+		next := Start(w.t)
+		err := try()
+		if err == nil {
+			return
+		}
+		stalled := w.Stalled()
+		if stalled < threshold || time.Since(began) > patience {
+			w.t.Fatalf("%v (the machine has stalled for %s)", err, stalled)
+		}
+		w.t.Logf("trying again, since the machine has stalled for %s: %v", stalled, err)
+		time.Sleep(time.Second) // The product needs a moment to get over a stall.
+		w = next
+	}
+}
