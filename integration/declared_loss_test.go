@@ -13,6 +13,9 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // The ledger never saw the lost invoice, so its position is good and the restored stores' audit agrees with it.
@@ -112,4 +115,50 @@ func TestALedgerGoesOnClosingPeriodsAfterARecoveryOfRanges(test *testing.T) {
 		t.Errorf("the closed periods have %d changes, and %d of the periods with a change are marked", billed, marked)
 	}
 	t.sync(0, "")
+}
+
+func TestAFirstLoadGoesOnAfterARecoveryOfRanges(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A PostgreSQL or Kafka sink whose first load was under way at `recover ranges` stops", "a recovery of ranges may have lost changes that had brought rows") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "halted")
+	l := t.lab
+	must(t, l.commit(t.Context(), map[string]string{"halted/invoice/1": `{"carrier":"a","amount":"unfit"}`}))
+	t.sync(1, "halted/invoice/1") // That keeps the load from ending.
+
+	// Only a long load lets changes pass, so the test moves the feed's first place on as the end of a turn does.
+	var place sink.LoadPlace
+	must(t, t.conn.QueryRow(t.Context(), `SELECT (progress->>'checkpoint')::bigint FROM halted_progress`).Scan(&place.TS))
+	place.From = place.TS
+	r, err := l.feed.Read(t.Context(), client.Options{From: &place.From, Rolling: true, Keys: client.Keys{Prefixes: [][]byte{[]byte("halted/invoice/")}}})
+	must(t, err)
+	defer r.Close()
+	for place.Resume == "" {
+		b, err := r.Next(t.Context())
+		if must(t, err); b.Progress != nil {
+			resume := pb.ParseResume(b.Progress.Resume)
+			resume.Until, resume.Next = uint64(l.now(t)), nil
+			place.Resume, place.History = resume.Text(), b.History
+		}
+	}
+	_, err = t.conn.Exec(t.Context(), `UPDATE halted_progress SET progress = jsonb_set(progress::jsonb, '{load_place}', $1)`, place)
+	must(t, err)
+
+	for _, n := range l.Stores {
+		n.Kill()
+		must(t, os.RemoveAll(n.Dir))
+	}
+	must(t, l.Start())
+	for _, n := range l.Stores {
+		must(t, n.WaitHealthy(t.Context()))
+	}
+	l.rangefeed(t, "recover", "ranges", "--lost", "1,2,3", "--confirm", "--control", l.ControlAddrs()[0]).expectExit(t, 0, "")
+	_, err = l.feed.Audit(t.Context(), 0, l.now(t), client.Keys{})
+	lost, refused := errors.AsType[*client.DataLostError](err)
+	if !refused {
+		t.Fatalf("an audit got %v", err)
+	}
+	loss := lost.Losses[0]
+	t.start("--until", l.now(t).String(), "--accept-loss", loss.ID).expectExit(t, 0, "")
 }

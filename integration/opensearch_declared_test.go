@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // These are stories of TestOpenSearch, about the fields of a new index.
@@ -126,4 +127,17 @@ func declaredInATemplate(t *testing.T, o openSearchSystem) {
 	must(t, o.call("PUT", "/_template/declared_off", []byte(`{"index_patterns":["declared_off*"],"mappings":{"properties":{"value":{"type":"object","enabled":false}}}}`), nil))
 	must(t, takeOver(t, o.destination(t, "declared_off"), "only").apply(10, put(10, "a", `{"origin":"Fresno"}`), put(10, "b", `{"a":1,"a":2}`)))
 	o.expectCounts(t, "declared_off", map[string]int{"*:*": 2, "Fresno": 0})
+}
+
+func TestOpenSearchFindsThatAJSONColumnExists(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "In OpenSearch, `exists` finds nothing on a `json` column", "_exists_:stops finds 0 documents") {
+		return
+	}
+	o := startOpenSearch(t)
+	h := takeOver(t, o.table(t, o.URL, `present: {prefix: "", columns: {stops: json, kg: bigint}}`), "only")
+	must(t, h.apply(10, put(10, "a", `{"stops":{"city":"Reno"},"kg":1}`), put(10, "b", `{"kg":2}`)))
+	if o.expectCounts(t, "present", map[string]int{"_exists_:kg": 2}); !t.Failed() {
+		o.expectCounts(t, "present", map[string]int{"_exists_:stops": 1})
+	}
 }

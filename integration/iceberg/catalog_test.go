@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httputil"
 	"reflect"
 	"slices"
 	"strings"
@@ -145,6 +146,31 @@ func newTables(t *testing.T, c *outside.Iceberg) {
 		t.Errorf("a query of the new table ends with %v", answers)
 	}
 	same(t, c.ClickHouse(t, "fresh", "kv", "SELECT count(*) FROM t"), "0")
+}
+
+func TestACatalogWithoutStagedCreationNeverShowsANewTableAsEmpty(t *testing.T) {
+	if knownbug.Expected(t, "An Iceberg catalog without staged creation shows a new table as empty", "before its first commit, the table counts") {
+		return
+	}
+	c := outside.StartIceberg(t)
+	ask := sync.OnceFunc(func() {
+		if count, err := c.AskClickHouse(t, "plain", "kv", "SELECT count(*) FROM t"); err == nil {
+			t.Errorf("before its first commit, the table counts %v rows", count)
+		} else if !strings.Contains(err.Error(), "still-being-loaded") {
+			t.Error(err)
+		}
+	})
+	watch := watching(t, c, "plain", func(tableState) { ask() })
+	must(t, commitOnce(t, c, "plain", transportFunc(func(r *http.Request) (*http.Response, error) {
+		request, err := httputil.DumpRequest(r, true)
+		if err != nil {
+			return nil, err
+		}
+		if strings.Contains(string(request), `"stage-create"`) {
+			return &http.Response{StatusCode: http.StatusBadRequest, Status: "400 Bad Request", Body: http.NoBody, Request: r}, nil
+		}
+		return watch.RoundTrip(r)
+	})))
 }
 
 func tagBeforeAnExpiry(t *testing.T, c *outside.Iceberg) {

@@ -5,7 +5,11 @@ package sinks
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -109,4 +113,37 @@ func deleteAvroTopics(t *testing.T, k *outside.Kafka, topic string) {
 		}
 		return err
 	})
+}
+
+func TestARunningAvroSinkNoticesThatItsRegistryIsLost(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A lost schema registry is noticed only when the Avro sink connects", "under an id that the registry has lost") {
+		return
+	}
+	var registry atomic.Value
+	registry.Store(outside.StartRegistry(t))
+	address := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		target, _ := url.Parse(registry.Load().(string)) // It is a running server's.
+		r.SetURL(target)
+	}})
+	t.Cleanup(address.Close)
+	empty, k, l := outside.StartRegistry(t), outside.StartKafka(t), startLab(t)
+	const refusal = "lost or replaced"
+	l.commit(t, "bill/1", `{"amount":1}`)
+	args := []string{
+		"kafka", "--name=bills", "--brokers", k.Addr, "--format=avro", "--schema-registry", address.URL,
+		"--tables", tablesFile(t, `tables: {bills: {prefix: bill/, columns: {amount: bigint}}}`),
+	}
+	l.catchUp(t, args...).exits(0, "")
+	running := l.start(t, args...)
+	running.says("copying")
+	l.commit(t, "bill/2", `{"amount":2}`)
+	if !l.goesOn(running, "bills", refusal) {
+		t.Fatal("the sink refuses a sound registry")
+	}
+	registry.Store(empty)
+	l.commit(t, "bill/3", `{"amount":3}`)
+	if l.goesOn(running, "bills", refusal) {
+		t.Error("the sink has committed a record under an id that the registry has lost")
+	}
 }

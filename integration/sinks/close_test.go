@@ -16,6 +16,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/postgres"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -240,5 +241,24 @@ func BenchmarkClose(b *testing.B) {
 		began := time.Now()
 		must(b, l.close())
 		b.ReportMetric(time.Since(began).Seconds(), fmt.Sprint("s/", round))
+	}
+}
+
+func TestAnyBillFailsForAPeriodWithAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A bill that does not call `billing_lost_nothing` does not show an accepted loss", "as if it were whole") {
+		return
+	}
+	url := outside.StartPostgres(t).URL
+	l := loadLedger(t, url, "billing", 10)
+	l.losses = []client.Loss{{ID: "flood", From: 1, Until: 2, Cause: "a restore"}}
+	l.amend(1, 2)
+	must(t, l.close())
+	var changes int
+	err := connect(t, url).QueryRow(t.Context(), `SELECT count(*) FROM billing_in_period($1)`, l.progress.Checkpoint.Time().Round(time.Hour)).Scan(&changes)
+	if err == nil {
+		t.Errorf("the period gives its %d changes as if it were whole", changes)
+	} else if !strings.Contains(err.Error(), "accepted loss flood") {
+		t.Error(err)
 	}
 }

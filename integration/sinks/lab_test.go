@@ -118,6 +118,20 @@ func (p process) says(text string) {
 	})
 }
 
+// goesOn waits until a sink has acknowledged the present or has logged a refusal, and reports whether it was the former.
+func (l lab) goesOn(p process, name, refusal string) (acknowledged bool) {
+	p.t.Helper()
+	now := l.now(p.t)
+	eventually(p.t, func() error {
+		c, err := l.feed.Consumer(p.t.Context(), name)
+		if acknowledged = err == nil && c.TS >= now; acknowledged || strings.Contains(p.output(), refusal) {
+			return nil
+		}
+		return errors.Join(errors.New("the sink neither goes on nor refuses to"), err)
+	})
+	return acknowledged
+}
+
 func (p process) exits(code int, saying string) process {
 	p.t.Helper()
 	defer time.AfterFunc(patience, func() { _ = p.Process.Kill() }).Stop()

@@ -3,8 +3,11 @@
 package sinks
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,6 +15,12 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+	"github.com/rangefeed/rangefeed/internal/sink/webhook"
 )
 
 // A numberedEndpoint keeps each event under its stream and number. It fails the test if two events share those.
@@ -108,4 +117,113 @@ func TestAWebhookUsesNoNumberAgainAfterItsNameWasDeleted(t *testing.T) {
 	must(t, l.feed.DeleteConsumer(t.Context(), "hook"))
 	l.catchUp(t, e.sink(backup)...).exits(0, "new stream")
 	e.hasOnce("load/2")
+}
+
+func TestAWebhookThatWakesUsesNoNumberAgainAfterACopyHasRunAndItsNameWasDeleted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A paused webhook sink reuses numbers if a copy of its outbox has run and its name has been deleted", `event \d+ was .*, and is now`) {
+		return
+	}
+	e, l, original, copied := startNumberedEndpoint(t), startLab(t), t.TempDir(), t.TempDir()
+	first := l.start(t, e.sink(original)...)
+	first.says("copying")
+	must(t, first.Process.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(first.Process.Pid, nil, syscall.WUNTRACED, nil)
+	must(t, err, os.CopyFS(copied, os.DirFS(original)))
+	l.commit(t, "load/1", "booked")
+	l.catchUp(t, e.sink(copied)...).exits(0, "")
+	l.commit(t, "load/2", "booked")
+	must(t, l.feed.DeleteConsumer(t.Context(), "hook"), first.Process.Signal(syscall.SIGCONT))
+	if l.goesOn(first, "hook", "a later sink has run from another copy") {
+		e.hasOnce("load/2")
+	}
+}
+
+// A heldOutbox is a webhook whose sink can be held up before some steps, and dies as it is about to announce one commit too many.
+type heldOutbox struct {
+	sink.Destination
+	beforeOpen, beforeCommit func()
+	mayAnnounce              int // Commits with events, beyond the stored one.
+
+	announced map[uint64]bool
+}
+
+var errDied = errors.New("died before an announcement")
+
+func (h *heldOutbox) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
+	if h.beforeOpen != nil {
+		h.beforeOpen()
+	}
+	announce := s.Announce
+	s.Announce = func(ctx context.Context, length uint64) error {
+		if h.announced[length] = true; len(h.announced) > 1+h.mayAnnounce {
+			return sink.Fatal(errDied)
+		}
+		return announce(ctx, length)
+	}
+	w, p, err := h.Destination.Open(ctx, s)
+	if err != nil {
+		return nil, p, err
+	}
+	return heldWriter{w.(postingWriter), h.beforeCommit}, p, nil
+}
+
+type postingWriter interface {
+	sink.Writer
+	sink.Appender
+	sink.Poster
+}
+
+type heldWriter struct {
+	postingWriter
+	beforeCommit func()
+}
+
+func (w heldWriter) Commit(ctx context.Context, p sink.Progress) error {
+	if w.beforeCommit != nil {
+		w.beforeCommit()
+	}
+	return w.postingWriter.Commit(ctx, p)
+}
+
+func TestWebhooksThatStartTogetherOnDivergedOutboxesUseNoNumberTwice(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "Webhook sinks that start at the same moment on two diverged copies of an outbox can reuse numbers", `event \d+ was .*, and is now`) {
+		return
+	}
+	e, l, ahead, behind := startNumberedEndpoint(t), startLab(t), t.TempDir(), t.TempDir()
+	run := func(outbox string, h *heldOutbox) (err error) {
+		h.announced = map[uint64]bool{}
+		if h.Destination, err = webhook.New(webhook.Config{URL: e.url, Outbox: outbox, Tables: tables.Default("kv")}); err != nil {
+			return err
+		}
+		return sink.Run(t.Context(), l.feed, h, sink.Config{Name: "hook", Until: new(l.now(t)), Interval: time.Hour, Log: slog.New(slog.DiscardHandler)})
+	}
+	must(t, run(ahead, &heldOutbox{mayAnnounce: 9}))
+	l.commit(t, "load/1", "booked")
+	commits := 0
+	if err := run(ahead, &heldOutbox{beforeCommit: func() {
+		if commits++; commits == 2 { // The first only takes the outbox over.
+			must(t, os.CopyFS(behind, os.DirFS(ahead)))
+		}
+	}}); !errors.Is(err, errDied) {
+		t.Fatal("the sink ended with ", err)
+	}
+	l.commit(t, "load/2", "booked")
+
+	// The later sink has passed its first checks when the earlier one makes a commit, which is as long as the unannounced one.
+	started, checked, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	go func() {
+		ended <- run(behind, &heldOutbox{mayAnnounce: 1, beforeOpen: sync.OnceFunc(func() {
+			close(started)
+			<-checked
+		})})
+	}()
+	<-started
+	err := run(ahead, &heldOutbox{mayAnnounce: 9, beforeCommit: sync.OnceFunc(func() {
+		close(checked)
+		t.Log("the earlier sink ended with ", <-ended)
+	})})
+	t.Log("the later sink ended with ", err) // Either may be refused.
+	e.hasOnce("load/1")
 }

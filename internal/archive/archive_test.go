@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -395,4 +396,23 @@ func FuzzFiles(f *testing.F) {
 			t.Errorf("%v reaches %s", last, reached)
 		}
 	})
+}
+
+// Such a log is d2c6d7c4's, or that of a sink which the cluster did not answer in time.
+func TestARestoredClusterAcceptsASoundPositionThoughItsLogLacksTheRestarts(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A restored cluster can refuse a sound position if its log lacks the times of restarts", "a sound position is refused") {
+		return
+	}
+	r := newRig(t, 7)
+	r.backUp(10)
+	r.log("log", 0, 1, 10, 20)
+	r.timeline = 3
+	r.log("log", 0, 1, 20, 80, 90)
+	p, _, _, err := r.restore(85)
+	must(t, err)
+	cluster := timeline.Cluster{ID: 7, Timelines: timeline.Chain{{Id: 90, Mark: 100}}.Inherit(p.Parent.Timelines, 85, 91).Begin(92, 100), Horizon: 10, Now: 110}
+	if _, err := cluster.Judge(timeline.Position{Cluster: 7, Timeline: 1, TS: 44, Settled: 42, Mark: 44, Keys: "k"}); err != nil {
+		t.Errorf("a sound position is refused: %v", err)
+	}
 }

@@ -7,3 +7,5 @@ A tester of operations found it. With only `--accept-loss`, a ledger finished it
 **Fix.** A `resume` records the last loss of ranges that its snapshot began after, and is refused across a later one once changes have been sent. A ledger gives up a stored resend if its tables are whole without it. Any other ledger or log refuses it.
 
 **Test.** `TestRollingSnapshotIsNotResumedAcrossALossOfRanges` and `TestAResendThatIsUnderWayDoesNotOutliveALossOfRanges`.
+
+**Still open.** A first load that is refused cannot begin again, so a PostgreSQL or Kafka sink needs a new destination. `TestAFirstLoadGoesOnAfterARecoveryOfRanges` shows it for PostgreSQL.

@@ -10,3 +10,5 @@
 A catalog that refuses a staged creation gets a plain one, and the sink warns.
 
 **Test.** `TestSeaweedFS/NeverShowsANewTableAsEmpty`.
+
+**Still open.** After a plain creation the count is still 0, as `TestACatalogWithoutStagedCreationNeverShowsANewTableAsEmpty` shows.

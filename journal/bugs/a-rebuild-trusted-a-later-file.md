@@ -10,3 +10,5 @@
 To ignore the file would have refused sound positions, since an idle store writes nothing into its data. For the same reason a file of an earlier release, which has no count, is still believed.
 
 **Test.** `TestARebuildRefusesAFileThatIsLaterThanItsStoresData`.
+
+**Still open.** `TestARebuildDoesNotBelieveALaterFileOfAnEarlierRelease` shows that such a file still lets the consumer through.

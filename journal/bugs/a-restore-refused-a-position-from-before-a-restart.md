@@ -11,3 +11,5 @@ The sink goes on without that if the cluster does not answer for ten seconds, si
 To count the position's evidence instead was no good, since that covers only its last seconds.
 
 **Test.** `TestARestoredClusterAcceptsThePositionsOfRunsThatItsLogSleptThrough`.
+
+**Still open.** `TestARestoredClusterAcceptsASoundPositionThoughItsLogLacksTheRestarts` shows the refusal by a log without those times.

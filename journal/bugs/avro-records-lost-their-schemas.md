@@ -20,3 +20,5 @@ So the error says that this sink has no records there, and names the request tha
 **A wrong guess.** A column cannot collide with `key_bytes` or `value_bytes`, since the tables file reserves those names.
 
 **Test.** `TestAnAvroTopicsRecordsAllStayReadable`, which follows each error's advice.
+
+**Still open.** `TestARunningAvroSinkNoticesThatItsRegistryIsLost` shows a running sink commit a record under a lost id.

@@ -15,3 +15,5 @@ Nor does a store delete its old replica to make room, since it may have acknowle
 **Cost.** A store with no room for one copy of a range stays behind in that range until it has, or the range is split. Its log says so.
 
 **Tests.** `TestAStageFailsBeforeItFillsTheDisk`, `TestStagesDoNotCountOnTheSameRoom`, `TestStagedFilesDoNotKeepAStoreFromStarting` and `TestNobodyCountsOnTheRoomThatAFlushWillTake`.
+
+**Still open.** `TestAStoreReplacesARangeThatItHasNoRoomToCopy` shows that cost in the engine.

@@ -9,3 +9,5 @@
 **Fix.** The query calls `billing_lost_nothing`, which fails for such a period. Making `invoices_in_period` fail was rejected, because answers that closed periods have given would turn into errors.
 
 **Tests.** `TestTheDocumentedBillFailsForAPeriodWithAnAcceptedLoss`.
+
+**Still open.** A query without that call still shows no loss, as `TestAnyBillFailsForAPeriodWithAnAcceptedLoss` shows.

@@ -1,8 +1,10 @@
 package conformance
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,9 +12,13 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // emptyControl kills every node, and starts them again with a control that waits to be rebuilt.
@@ -182,5 +188,28 @@ func TestARebuildRefusesAFileThatIsLaterThanItsStoresData(t *testing.T) {
 	s.must(errors.Join(os.Remove(file), s.Stores[0].Start()))
 	s.awaitOffers(len(s.Stores))
 	s.decide("recover", "control", "--confirm")
+	s.refuses(lost, s.acceptingLosses())
+}
+
+func TestARebuildDoesNotBelieveALaterFileOfAnEarlierRelease(t *testing.T) {
+	if knownbug.Expected(t, "The guards against restores and losses do not know of those that `d2c6d7c4` carried out, accepted or backed up", "a position that the cluster does not hold got 200") {
+		return
+	}
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("load/1", "booked")
+	old := s.backUpFrozen()
+	lost := s.feed("").position(s.commit("load/1", "cancelled"))
+	s.settles()
+	each(s.Nodes(), (*cluster.Node).Kill)
+	file := filepath.Join(s.Stores[0].Dir, uplink.MemoryFile)
+	latest, memory := must(os.ReadFile(file)), &pb.Memory{}
+	s.must(proto.Unmarshal(latest[1:len(latest)-crc32.Size], memory))
+	memory.StoreId, memory.Synced = 0, 0 // The files of d2c6d7c4 have neither.
+	latest = must(proto.MarshalOptions{}.MarshalAppend(latest[:1], memory))
+	for _, n := range s.Stores {
+		s.must(n.Restore(old))
+	}
+	s.must(os.WriteFile(file, binary.BigEndian.AppendUint32(latest, crc32.ChecksumIEEE(latest)), 0o600))
+	s.rebuildControl()
 	s.refuses(lost, s.acceptingLosses())
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAStageFailsBeforeItFillsTheDisk(t *testing.T) {
@@ -103,4 +105,37 @@ func TestAFullDiskGetsBackTheRoomOfAFewDeletedValues(t *testing.T) {
 			t.Fatalf("a tenth of %d bytes was deleted, and %d are left", rows*valueBytes, e.TableBytes())
 		}
 	}
+}
+
+func TestAStoreReplacesARangeThatItHasNoRoomToCopy(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A store with no room for one copy of a range stays behind", "no room for a snapshot as large as the replica") {
+		return
+	}
+	disk := newSmallDisk(vfs.NewMem(), 100<<20)
+	e := open(t, disk)
+	install := func() error {
+		stage, value := e.NewStage(Prefixed(LockPrefix)), make([]byte, 1<<14)
+		defer stage.Discard()
+		for i := range uint32(2 << 10) {
+			_, _ = rand.Read(value) // It never fails.
+			if err := stage.Set(binary.BigEndian.AppendUint32([]byte{LockPrefix}, i), value); err != nil {
+				return err
+			}
+		}
+		err := stage.Finish()
+		if err == nil {
+			e.Install(stage, nil)
+			e.Sync()()
+			e.DB() // That waits for the installation.
+		}
+		return err
+	}
+	check(t, install())
+	disk.size.Store(disk.used("data") + 20<<20) // The range has 32 MiB.
+	err := install()
+	if errors.Is(err, ErrNoRoom) {
+		t.Fatal("the store has no room for a snapshot as large as the replica that it replaces")
+	}
+	check(t, err)
 }

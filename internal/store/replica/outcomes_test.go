@@ -7,6 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
@@ -82,4 +83,35 @@ func TestAPartInDoubtDoesNotSpread(t *testing.T) {
 	}
 	c.left.mute = false
 	c.expectEnd("ab", commit)
+}
+
+func TestASealedPartEndsOnceAnyAnchorHasRolledBack(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A sealed part of a sequenced commit waits for every anchor, even once one has rolled back", "the part still waits for the range without a quorum") {
+		return
+	}
+	c := &partsRig{rig: newRig(t, 5), lines: map[*node]*line{}}
+	c.split("m", "t")
+	c.lead("n", 2)
+	c.lead("z", 3)
+	c.move("z", 1, 4)
+	c.move("z", 2, 5)
+	for _, n := range c.running() {
+		c.dial(n)
+	}
+	c.isolate(4)
+	c.isolate(5)
+	c.runInSession(3 * time.Second)
+	tx, sealed := c.inParts("a", "n", "z"), c.leader("a")
+	tx.vote(0)
+	c.call(tx.cancel(1))
+	c.hangUp(sealed)
+	c.dial(sealed)
+	c.runInSession(10 * time.Second)
+	waited := sealed.host.Stats().Locks.Keys > 0
+	c.heal()
+	c.runInSession(5 * time.Second)
+	if c.expectEnd("anz", 0); waited {
+		t.Error("after ten seconds, the part still waits for the range without a quorum")
+	}
 }
