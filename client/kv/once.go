@@ -40,7 +40,7 @@ func (t *Txn) once(ctx context.Context, key []byte) (Timestamp, error) {
 	courier := t.db.newCourier(ctx)
 	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
 		return tikvrpc.NewRequest(tikvrpc.CmdScanLock, &kvrpcpb.ScanLockRequest{
-			MaxVersion: uint64(t.Start()), StartKey: key, EndKey: slices.Concat(key, []byte{0}), Limit: 1})
+			MaxVersion: uint64(max(t.Start(), t.heardOf)), StartKey: key, EndKey: slices.Concat(key, []byte{0}), Limit: 1})
 	})
 	if err != nil {
 		return 0, withEnd(ctx, err)
@@ -50,7 +50,10 @@ func (t *Txn) once(ctx context.Context, key []byte) (Timestamp, error) {
 		return 0, tikverr.ExtractKeyErr(found.Error)
 	}
 	if len(found.Locks) == 0 {
-		return firstCommit(courier, key)
+		told, doubt := firstCommit(courier, key)
+		first, _ := onRecord(told, doubt)
+		t.heardOf = max(t.heardOf, first)
+		return told, doubt
 	}
 	lock := txnlock.NewLock(found.Locks[0])
 	if _, err := t.db.stock.GetLockResolver().ResolveLocks(courier.backoff, uint64(t.Start()), []*txnlock.Lock{lock}); err != nil {

@@ -2,8 +2,11 @@ package kv_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -52,5 +55,32 @@ func TestOnceConfirmsOnlyTheRequestThatItsKeyWasUsedFor(t *testing.T) {
 		if reused, ok := errors.AsType[*kv.ReusedError](err); ok != test.tells || ok && reused.Commit != commit || !ok && ts != commit {
 			t.Errorf("%.24s: other content got %d, %v", id, ts, err)
 		}
+	}
+}
+
+func TestOnceForIsNotMisledByALaterRivalThatStillHasLocks(t *testing.T) {
+	s := startSite(t, cluster.Config{})
+	db, _ := s.connect(t, kv.TwoPhase, nil)
+	rival, _ := s.connect(t, kv.TwoPhase, nil)
+	ctx, key, released := t.Context(), []byte("id"), make(chan struct{})
+	defer close(released)
+	rival.TiKV().SetTiKVClient(wire{rival.TiKV().GetTiKVClient(), func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
+		if req.Type == tikvrpc.CmdCommit && string(req.Commit().Keys[0]) != string(key) {
+			<-released
+		}
+		return send()
+	}})
+	txn, err := db.Begin(ctx)
+	succeed(t, err)
+	_, err = rival.Update(ctx, func(txn *kv.Txn) error {
+		_, err := txn.OnceFor(ctx, key, []byte("pay 1"))
+		for i := range 100 { // These keep the request's keys out of the primary's batch.
+			err = errors.Join(err, txn.Lock(fmt.Appendf(nil, "id!%01000d", i)))
+		}
+		return err
+	})
+	succeed(t, err)
+	if ts, err := txn.OnceFor(ctx, key, []byte("pay 2")); !kv.IsConflict(err) && !errors.As(err, new(*kv.ReusedError)) {
+		t.Errorf("another request was told %d, %v", ts, err)
 	}
 }

@@ -35,6 +35,8 @@ type Txn struct {
 	blind     map[string]bool // The keys that only Overwrite has written.
 	hasRead   bool
 	ended     bool
+	// heardOf is the latest commit that Once has found. It may lie above the start, and its other keys may still be locked.
+	heardOf Timestamp
 	// committed and failure are what Commit has last returned.
 	committed Timestamp
 	failure   error

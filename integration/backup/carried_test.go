@@ -22,6 +22,7 @@ type fact func(s *site) (check func(next *site, lossless bool))
 // factsByRecord has a row for each of control's records. Those without a fact describe only the cluster's own nodes.
 var factsByRecord = map[string][]fact{
 	"sinks": {aDiscard, aLogsLength}, "horizon": {anAcknowledgement}, "the stores' markers": {anID},
+	"imports":   nil, // It is not carried, which the known issues admit.
 	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil,
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// maxImportedFiles keeps the record to 400 kB. Beyond it, the file whose last import is oldest is forgotten.
+// maxImportedFiles keeps the record to 400 kB. Beyond it, the mark whose last import is oldest is forgotten.
 const maxImportedFiles = 20_000
 
 // postImports records that a file is about to be imported, and lists all those that have been.

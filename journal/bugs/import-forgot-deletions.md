@@ -25,3 +25,5 @@ If either time is below the horizon and a key is missing, the user must decide. 
 **Cost.** A batch with new rows takes one more read, and a run makes one write on control. Neither was timed. Only `--existing overwrite` works on stores of an earlier release.
 
 **Tests.** `TestAnImportThatIsRunAgainUndoesNoLaterWrite` and `TestAByteOrderMarkInAQuotedCellIsText`.
+
+A tester of the fix corrected the one key by which control knew a file, and its deleted rows came back. Control now remembers four. That narrows the gap and does not close it, since control cannot keep every key.

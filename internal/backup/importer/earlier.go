@@ -49,6 +49,9 @@ func (f *File) plan(ctx context.Context, db *kv.DB, admin *client.Admin) error {
 	return err
 }
 
+// marksPerFile is how many of a file's keys control remembers, so that it knows the file after some have been corrected.
+const marksPerFile = 4
+
 // enrol has control record this file, whose import has begun at start.
 // It returns when control first heard of an earlier import of its keys, or else the highest timestamp.
 func (f *File) enrol(ctx context.Context, admin *client.Admin, start timestamp.TS) (began timestamp.TS, _ error) {
@@ -56,13 +59,18 @@ func (f *File) enrol(ctx context.Context, admin *client.Admin, start timestamp.T
 	if status, err := admin.Status(ctx); err != nil || version.Cluster(status.ClusterVersion) < version.Recorded {
 		return began, err
 	}
-	files, err := admin.BeginImport(ctx, f.hashes[0])
-	for _, file := range files {
-		if file.Began < start && f.hasHash(file.Mark) {
-			began = min(began, file.Began)
+	for _, mark := range f.hashes[:min(len(f.hashes), marksPerFile)] {
+		files, err := admin.BeginImport(ctx, mark)
+		if err != nil {
+			return began, err
+		}
+		for _, file := range files {
+			if file.Began < start && f.hasHash(file.Mark) {
+				began = min(began, file.Began)
+			}
 		}
 	}
-	return began, err
+	return began, nil
 }
 
 // findNewRows marks the place of each row whose key has no put or deletion in the stores. Unless the options say Keep, it

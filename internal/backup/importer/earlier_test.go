@@ -126,6 +126,15 @@ func TestAnImportThatIsRunAgainUndoesNoLaterWrite(t *testing.T) {
 			s.run("lkj", "", Result{}, ErrUndecided)
 			s.run("lkj", Keep, Result{Rows: 3, Written: 3}, nil)
 		},
+		"any one key has been corrected": func(s site) {
+			f, err := open(s.T, "id\no\np", Options{Format: CSV, Existing: Overwrite})
+			must(s.T, err)
+			must(s.T, f.plan(s.Context(), db, admin))
+			s.forget()
+			s.run("oq", "", Result{}, ErrUndecided)
+			s.run("rp", "", Result{}, ErrUndecided)
+			s.run("rp", Overwrite, Result{Rows: 2, Written: 2}, nil)
+		},
 		"a new file outlasts the history": func(s site) {
 			s.forget()
 			s.run("mn", "", Result{Rows: 2, Written: 2}, nil, s.forget)
