@@ -11,3 +11,8 @@
 **Cost.** Each request starts a thread, and the parent connects again after a fork.
 
 **Test.** `TestPythonsWriterSurvivesSignalsAndForks`.
+
+## What a tester of the fix found
+
+Both are open. With two threads writing in the parent, a child hung in `grpc.insecure_channel` after 529 forks in one run, and 1,002 in another. A thread of gRPC probably held a mutex at the fork.
+And Python discards an exception that is raised in a fork's hook. So a handler's `SystemExit` is lost while the fork waits for calls, which the fix has made far likelier.

@@ -1,0 +1,11 @@
+# What the fixes since d2c6d7c4 cost
+
+We ran `rangefeed bench`, the reference load, three times on each build in turn, on 32 cores. The later build had the fixes of rollback records, blind parts, level 0 and idle syncs.
+
+| Build | Lag p99 in ms | Seconds that the cores waited for their host | Stores' µs a commit |
+|---|---|---|---|
+| `d2c6d7c4` | 29.1, 52.3, 10.8 | 215, 336, 67 | 516, 472, 486 |
+| `9c53a094` | 29.9, 22.7, 7.6 | 380, 174, 4 | 500, 510, 437 |
+
+The host was busy, and the lag follows its waits. The one quiet run gave 7.6 ms, where `d2c6d7c4` had earlier given 7.3. So we saw no cost, and could have missed a small one.
+The runs were too short for much compaction, and had no two-phase conflicts. Closes of billing periods, imports and Go's gate were not timed.
