@@ -4,6 +4,7 @@ package integration
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // These are stories of TestOpenSearch, about the fields of a new index.
@@ -139,5 +141,79 @@ func TestOpenSearchFindsThatAJSONColumnExists(t *testing.T) {
 	must(t, h.apply(10, put(10, "a", `{"stops":{"city":"Reno"},"kg":1}`), put(10, "b", `{"kg":2}`)))
 	if o.expectCounts(t, "present", map[string]int{"_exists_:kg": 2}); !t.Failed() {
 		o.expectCounts(t, "present", map[string]int{"_exists_:stops": 1})
+	}
+}
+
+func requiresWords(t *testing.T, o openSearchSystem) {
+	for name, want := range map[string]string{"requires_new": "words in documents", o.createAsBefore(t, "requires_old"): ""} {
+		for _, owner := range []string{"first", "second"} {
+			must(t, takeOver(t, o.destination(t, name), owner).apply(10, put(10, "a", `{}`)))
+		}
+		var stored struct{ Rangefeed sink.Progress }
+		must(t, o.call("GET", "/"+name+"/_source/~progress:byhand.0", nil, &stored))
+		if got := strings.Join(stored.Rangefeed.Requires, ","); got != want {
+			t.Errorf("the progress in %s requires %q, want %q", name, got, want)
+		}
+	}
+}
+
+func (o openSearchSystem) expectValueRefused(t *testing.T, name, value string) {
+	t.Helper()
+	err := takeOver(t, o.destination(t, name), "refused").apply(90, put(90, "refused", value))
+	if _, refused := errors.AsType[*sink.RefusedError](err); !refused {
+		t.Errorf("%.60s gives %v, want a refusal", value, err)
+	}
+}
+
+func unparsableBesideDeclared(t *testing.T, o openSearchSystem) {
+	o.declare(t, "unparsable", `"amount":{"type":"long"}`)
+	for _, rest := range []string{`"a":1,"a":2`, `"a":` + strings.Repeat("9", 1001), `"` + strings.Repeat("n", 50_001) + `":1`} {
+		o.expectValueRefused(t, "unparsable", `{"amount":5000,`+rest+`}`)
+	}
+}
+
+func shapesInADynamicValue(t *testing.T, o openSearchSystem) {
+	must(t, o.call("PUT", "/_index_template/ruled", []byte(`{"index_patterns":["ruled-storage"],"template":{"mappings":{"properties":{"value":{"type":"object","dynamic":true}},
+		"dynamic_templates":[{"rates":{"path_match":"value.in.rates.*.usd","mapping":{"type":"double"}}}]}}}`), nil))
+	h := takeOver(t, o.destination(t, "ruled"), "first")
+	for i, value := range []string{
+		`{"stops":["Reno",{"city":"Fresno"}]}`, `{"to":{"city":"Fresno"}}`, `{"to":"Fresno"}`, `{"by":"Fresno"}`, `{"by":{"city":"Fresno"}}`,
+		`{"via.city":"Fresno"}`, `{"via":"Fresno"}`, `{"in":{"rates":{"a":{"b":{"usd":12.5}}}}}`,
+	} {
+		must(t, h.apply(10, put(10, fmt.Sprint(i), value)))
+	}
+	o.expectCounts(t, "ruled", map[string]int{"Fresno": 7, "value.in.rates.a.b.usd:>12": 1})
+	o.expectUntyped(t, "ruled", "value.stops", "value.to.city", "value.via.city")
+	o.expectValueRefused(t, "ruled", `{"in":{"rates":{"c":["none",{"usd":1}]}}}`)
+}
+
+func usersDefaultFields(t *testing.T, o openSearchSystem) {
+	must(t, o.call("PUT", "/_index_template/by_origin", []byte(`{"index_patterns":["by_origin-storage"],"template":{"settings":{"index.query.default_field":["value.origin"]},
+		"mappings":{"properties":{"value":{"properties":{"origin":{"type":"text"}}}}}}}`), nil))
+	must(t, takeOver(t, o.destination(t, "by_origin"), "only").apply(10, put(10, "a", `{"origin":"Fresno","to":"Reno"}`)))
+	o.expectCounts(t, "by_origin", map[string]int{"Fresno": 1, "Reno": 0})
+}
+
+func TestOpenSearchSearchesTwoIndexesByAFieldOfOne(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A search of several OpenSearch indexes leaves out each one that lacks a field which it names", "finds 1 of 2 rows") {
+		return
+	}
+	o := startOpenSearch(t)
+	o.declare(t, "invoices", `"status":{"type":"text"}`)
+	must(t, takeOver(t, o.destination(t, "invoices"), "only").apply(10, put(10, "a", `{"origin":"Fresno","status":"open"}`)))
+	must(t, takeOver(t, o.destination(t, "loads"), "only").apply(10, put(10, "b", `{"origin":"Fresno"}`)))
+	must(t, o.call("POST", "/_refresh", nil, nil))
+	query := "?q=" + url.QueryEscape("Fresno AND NOT status:void")
+	if o.call("GET", "/loads,invoices/_search"+query+"&allow_partial_search_results=false", nil, nil) == nil {
+		t.Fatal("the parameter that the guide advises does not make the search fail")
+	}
+	var found struct{ Count int }
+	if err := o.call("GET", "/loads,invoices/_count"+query, nil, &found); err == nil && found.Count != 2 {
+		must(t, o.call("PUT", "/_cluster/settings", []byte(`{"persistent":{"search.default_allow_partial_results":false}}`), nil))
+		if o.call("GET", "/loads,invoices/_count"+query, nil, nil) == nil {
+			t.Fatal("the setting that the guide advises does not make the count fail")
+		}
+		t.Errorf("the search finds %d of 2 rows", found.Count)
 	}
 }

@@ -95,6 +95,12 @@ func (w *writer) checkSchemas(ctx context.Context, p progressRecord) error {
 					return w.unreadable(t, fmt.Errorf("the column %s as %s, which Avro cannot read as %s", c.Name, was, c.Type))
 				}
 			}
+			// That release registered a schema before it stored any progress.
+			if _, err := w.cfg.Registry.SchemaByVersion(ctx, t.subject(), -1); statusOf(err) == http.StatusNotFound {
+				return w.lostSchema(t, "the subject "+t.subject())
+			} else if err != nil {
+				return classifyRegistry(fmt.Errorf("read the latest version of the subject %s: %w", t.subject(), err))
+			}
 		}
 		for i, used := range p.Schemas[t.id] {
 			if f.checked[used] {
@@ -106,8 +112,7 @@ func (w *writer) checkSchemas(ctx context.Context, p progressRecord) error {
 				return classifyRegistry(fmt.Errorf("read schema %d from the registry: %w", used.ID, err))
 			case err != nil && i < len(p.Schemas[t.id])-1: // An old version may be deleted once its records have expired.
 			case shape.digest() != used.Digest:
-				return sink.Fatal(fmt.Errorf("topic %s has records of schema %d, which the registry has lost or replaced, so readers would fail or misread them; nothing has been changed: "+
-					"check --schema-registry, or restore the registry with its ids, or %s", t.name, used.ID, w.reloadRemedy(t.table)))
+				return w.lostSchema(t, fmt.Sprint("schema ", used.ID))
 			default:
 				if err := shape.checkReadableAs(shapeOf(avroSchema(t.table))); err != nil {
 					return w.unreadable(t, err)
@@ -117,6 +122,13 @@ func (w *writer) checkSchemas(ctx context.Context, p progressRecord) error {
 		}
 	}
 	return nil
+}
+
+func (t *topic) subject() string { return t.name + "-value" }
+
+func (w *writer) lostSchema(t *topic, which string) error {
+	return sink.Fatal(fmt.Errorf("topic %s has records of %s, which the registry has lost or replaced, so readers would fail or misread them; nothing has been changed: "+
+		"check --schema-registry, or restore the registry with its ids, or %s", t.name, which, w.reloadRemedy(t.table)))
 }
 
 func (w *writer) unreadable(t *topic, column error) error {
@@ -162,7 +174,7 @@ func (w *writer) register(ctx context.Context, all []progressRecord) error {
 	}
 	f.schemas = make([]usedSchema, len(w.topics))
 	for _, t := range w.topics {
-		subject, schema := t.name+"-value", avroSchema(t.table)
+		subject, schema := t.subject(), avroSchema(t.table)
 		id, err := w.cfg.Registry.RegisterSchema(ctx, subject, sr.Schema{Schema: schema}, -1, -1)
 		if err != nil {
 			err = fmt.Errorf("register the schema of table %s under the subject %s: %w", t.table.Name, subject, err)

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -19,6 +22,8 @@ import (
 const (
 	// wordsField is a name that no column can have.
 	wordsField = "@words"
+	// wordsFeature is in the Requires of a partition with such an index. Searches would miss what a build wrote without that field.
+	wordsFeature = "words in documents"
 	// undeclaredTemplate begins the names of the dynamic templates that leave a field without a type.
 	undeclaredTemplate = ownTemplatePrefix + "undeclared_"
 
@@ -49,9 +54,16 @@ func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mappi
 	if m.hasTemplate(undeclaredTemplate + "string") {
 		return m, nil
 	}
+	if err := d.setDefaultFields(ctx, t); err != nil {
+		return m, err
+	}
 	templates, fields := slices.Clone(m.Templates), object{}
+	for i, path := range m.objectsWithRules() {
+		rule := object{"path_match": path, "match_mapping_type": "object", "mapping": object{"type": "object"}}
+		templates = append(templates, object{fmt.Sprint(ownTemplatePrefix, "open_", i): rule})
+	}
 	// These apply only in an object that the user has made dynamic. The user's come first, and so win.
-	for _, kind := range []string{"string", "date", "long", "double", "boolean"} {
+	for _, kind := range []string{"string", "date", "long", "double", "boolean", "object"} {
 		templates = append(templates, object{undeclaredTemplate + kind: object{"path_match": "value*", "match_mapping_type": kind, "mapping": unindexed()}})
 	}
 	switch value, mapped := m.inValue["value"]; {
@@ -66,6 +78,42 @@ func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mappi
 		return m, fmt.Errorf("map the values of %s: %w", t.Index, err)
 	}
 	return d.readMapping(ctx, t)
+}
+
+// objectsWithRules returns patterns for the paths of all objects within which a dynamic template may match a field.
+func (m mapping) objectsWithRules() (paths []string) {
+	for _, template := range m.Templates {
+		for _, rule := range template {
+			rule, _ := rule.(object)
+			pattern, given := rule["path_match"].(string)
+			if !given || rule["match_pattern"] == "regex" {
+				return []string{"*"}
+			}
+			start, _, hasWildcard := strings.Cut(pattern, "*")
+			for i := range start {
+				if start[i] == '.' {
+					paths = append(paths, start[:i])
+				}
+			}
+			if hasWildcard {
+				paths = append(paths, start+"*")
+			}
+		}
+	}
+	return paths
+}
+
+// setDefaultFields chooses the fields for a search that names none, unless the user's template has.
+func (d *Destination) setDefaultFields(ctx context.Context, t *tables.Table) error {
+	searched := []string{wordsField, "value_text", "key"} // The default, "*", would count as a field without a type.
+	if t.Value == tables.Text {
+		searched = append(searched, "value")
+	}
+	body, _ := json.Marshal(object{"index.query.default_field": searched})
+	if err := d.call(ctx, http.MethodPut, storage(t)+"/_settings?preserve_existing=true", body, nil); err != nil {
+		return fmt.Errorf("set the default fields of %s: %w", t.Index, err)
+	}
+	return nil
 }
 
 // appendContent appends the members that hold a value.
@@ -93,6 +141,9 @@ func appendWords(dst, value []byte) []byte {
 	})
 	return append(bytes.TrimSuffix(dst, []byte(",")), ']')
 }
+
+var errUnparsable = fmt.Errorf("its value has a name twice in one object, a name of over %d bytes or a number of over %d, so OpenSearch cannot index the fields that your template declares",
+	maxFieldNameBytes, maxNumberBytes)
 
 // isParsable reports whether OpenSearch can read some valid JSON. It refuses an object that has a name twice.
 func isParsable(value []byte) bool {

@@ -68,6 +68,8 @@ func (m mapping) checkValue(t *tables.Table, c client.Change) error {
 		return errTooDeep
 	case hasTinyNumber(c.Value):
 		return errTinyNumber
+	case m.isDeclared() && isIndexedAsJSON(t.Value, c.Value) && !isParsable(c.Value):
+		return errUnparsable
 	}
 	return m.checkExact(t, c)
 }

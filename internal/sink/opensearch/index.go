@@ -203,13 +203,9 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	for _, c := range t.Columns[:min(len(t.Columns), manyColumns)] { // mapColumns makes room for the others.
 		fields[c.Name] = fieldMapping(c.Type)
 	}
-	searched := []string{wordsField, "value_text", "key"} // The default, "*", would count as a field without a type.
-	if t.Value == tables.Text {
-		searched = append(searched, "value")
-	}
 	body, _ := json.Marshal(object{
 		"aliases":  object{t.Index: object{"filter": json.RawMessage(aliasFilter)}},
-		"settings": object{"index.query.parse.allow_unmapped_fields": false, "index.query.default_field": searched},
+		"settings": object{"index.query.parse.allow_unmapped_fields": false},
 		"mappings": object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields},
 	})
 	err := d.call(ctx, http.MethodPut, storage(t), body, nil)

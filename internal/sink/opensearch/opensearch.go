@@ -222,6 +222,7 @@ func (d *Destination) readProgressIn(ctx context.Context, s sink.Session, t *tab
 	}
 	// A replica may be behind, and would fail the compare-and-set.
 	err := d.call(ctx, http.MethodGet, storage(t)+progressPath(s)+"?preference=_primary", nil, &found)
+	found.Source.Record.Requires = slices.DeleteFunc(found.Source.Record.Requires, func(name string) bool { return name == wordsFeature })
 	return found.Source.Record, found.revision, err
 }
 

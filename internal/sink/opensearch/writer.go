@@ -266,7 +266,12 @@ type rejection struct {
 // A document that contradicts itself gets the same, so only a second try tells them apart.
 func mayBeRace(reason json.RawMessage) bool {
 	var e struct{ Type string }
-	return json.Unmarshal(reason, &e) == nil && e.Type == "illegal_argument_exception"
+	return json.Unmarshal(reason, &e) == nil && e.Type == "illegal_argument_exception" || hasTwoShapes(reason)
+}
+
+// hasTwoShapes recognises the error for a new field that is both an indexed object and something unindexed.
+func hasTwoShapes(reason json.RawMessage) bool {
+	return bytes.Contains(reason, []byte("[enabled] parameter can't be updated"))
 }
 
 // sendOnce returns what must be sent again, and any answer that calls for a pause first. It adds to the bulk's earlier rejections.
@@ -280,6 +285,9 @@ func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bo
 	var conflicts bulk
 	var unsure []client.Change
 	for i, item := range items {
+		if item.Status == http.StatusInternalServerError && hasTwoShapes(item.Error) {
+			item.Status = http.StatusBadRequest // The fault is the document's.
+		}
 		switch item.Status {
 		case http.StatusOK, http.StatusCreated:
 			if item.Result == dropped {
@@ -461,6 +469,12 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 func (w *writer) storeProgress(ctx context.Context, p sink.Progress) (err error) {
 	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Markers: map[string][]shardMarker{}, Rewriting: w.rewriting}
 	record.NumbersChecked = w.numbersChecked
+	for _, m := range w.encoder.mappings {
+		if m.isDeclared() {
+			record.Requires = append(slices.Clone(p.Requires), wordsFeature)
+			break
+		}
+	}
 	for _, t := range w.d.set.Tables {
 		state, err := w.d.identify(ctx, t)
 		if err != nil {
