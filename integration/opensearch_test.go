@@ -32,7 +32,9 @@ func startOpenSearch(t testing.TB) openSearchSystem {
 
 // declare puts an index template that gives fields of "value" their types.
 func (o openSearchSystem) declare(t testing.TB, name, fields string) {
-	must(t, o.call("PUT", "/_index_template/for_"+strings.Trim(name, "*"), []byte(`{"index_patterns":["`+name+`-storage"],"template":{"mappings":{"properties":{"value":{"properties":{`+fields+`}}}}}}`), nil))
+	eventually(t, "OpenSearch takes the template", func() error { // It answers 429 while an earlier story's garbage fills its heap.
+		return o.call("PUT", "/_index_template/for_"+strings.Trim(name, "*"), []byte(`{"index_patterns":["`+name+`-storage"],"template":{"mappings":{"properties":{"value":{"properties":{`+fields+`}}}}}}`), nil)
+	})
 }
 
 func (o openSearchSystem) flags(name string) []string {
