@@ -92,7 +92,7 @@ func (s *server) declareLossOfCopies(ctx context.Context, store uint64) error {
 	}
 	s.node.Log.Warn("declaring a loss, since the stores' directories are copies as well as control's; `rangefeed status` has its id")
 	return s.oracle.Declare(ctx, oracle.Break{
-		Timeline: timelines.Current(), LostFrom: timelines.Settled(),
+		Timeline: timelines.Current(), LostFrom: timelines.Settled(), SetBack: true,
 		Cause: "control and stores were moved together, and cannot tell whether their directories were the latest",
 	})
 }
@@ -114,7 +114,7 @@ func (s *server) restoreCopied(ctx context.Context) error {
 	case !known:
 		return errNoTimelines
 	case s.oracle.Lineage().Parent().GetNextTimeline() == timelines.Current(): // The call is a repeat.
-	case !waiting && s.quorum.Restored():
+	case !waiting && s.oracle.Lineage().Parent() != nil:
 		return httpapi.Conflict("this cluster has already been restored from cluster %d, and `rangefeed status` lists its losses. If you meant another restore: %v",
 			s.oracle.Lineage().Parent().ClusterId, errNoCopies)
 	case !waiting:

@@ -29,6 +29,8 @@ type Break struct {
 	Heritage *pb.Lineage
 	// HasSinks says that control has the parent's last record of the sinks. Any other new parent makes that record unknown.
 	HasSinks bool
+	// SetBack says that control's records may be old, although the cluster gets no new parent.
+	SetBack bool
 	// LostIDs, if set, says that the stores were filled from a backup and its log, and lack the ids of the commits in that period.
 	LostIDs *pb.Period
 	// GiveUpIDs makes the ids that the cluster may have lost count as new.
@@ -105,9 +107,9 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 			parent := proto.CloneOf(b.Parent)
 			parent.NextTimeline = next
 			lineage = lineage.Inherit(b.Heritage).Descend(parent, id)
-			if !b.HasSinks {
-				lineage = lineage.ForgetSinks(end)
-			}
+		}
+		if b.SetBack || b.Parent != nil && !b.HasSinks {
+			lineage = lineage.ForgetSinks(end)
 		}
 		if b.Cause != "" {
 			lineage = lineage.Lose(&pb.Loss{Id: timeline.LossID(next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause, OfRanges: b.OfRanges}, horizon)

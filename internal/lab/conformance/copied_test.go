@@ -247,6 +247,8 @@ func TestABackupThatIsCalledMovedHidesNoGap(t *testing.T) {
 	}
 	s.call(s.capture, "GET /v1/feed?from=%d&history=%s&until=%d", kept.TS, kept.History, lost.TS).names(409, status.Losses[0].ID)
 	s.refuses(lost, s.acceptingLosses())
+	s.vouchesForNoDestination(client.Timestamp(kept.TS))
+	s.call(s.capture, "GET /v1/feed?consumer=search").is(409)
 	third := s.commit("invoice/3", "c")
 	s.same(s.feed("from=%d&history=%s&%s", kept.TS, kept.History, s.acceptingLosses()).past(third[0].TS), third)
 }
