@@ -67,7 +67,7 @@ func (c *Cluster) Promote(ctx context.Context, o PromoteOptions) (*Promoted, err
 // takeOver gets the right to write, and fixes how much of the parent's history the standby will have.
 func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 	if o.Offline {
-		return s.seal(ctx, nil)
+		return s.seal(ctx, nil, false)
 	}
 	var h archive.Handover
 	if err := s.useLocation(ctx, func() (err error) {
@@ -117,7 +117,7 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 		func(asked uint64) error { return s.from.Promote(ctx, s.id(), demotion, asked, o.NotPromoted) }); err != nil {
 		return err
 	}
-	return s.seal(ctx, demotion)
+	return s.seal(ctx, demotion, h.Promoted == s.id())
 }
 
 // loadRest is load, up to the end of the log.
@@ -126,7 +126,7 @@ func (s *standby) loadRest(ctx context.Context, until timestamp.TS) error {
 }
 
 // seal stops the standby from following the log any further. Its demotion is nil if the promotion is forced.
-func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin) error {
+func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin, promotedBefore bool) error {
 	s.log.Info("promoting the standby")
 	return s.update(ctx, func(r *pb.RestoreRecord) error {
 		if r.Standby.Sealed {
@@ -135,7 +135,7 @@ func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin) error {
 		r.Standby.Sealed, r.Standby.Lossless = true, demotion.GetTs() == r.At
 		known := r.Parent
 		if r.Standby.Lossless {
-			known, r.Parent.Lengths = demotion, demotion.Lengths
+			known, r.Parent.Lengths, r.Standby.PromotedBefore = demotion, demotion.Lengths, promotedBefore
 			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks()}
 		}
 		r.Parent.Timelines, r.Parent.Consumers = archive.TimelinesUpTo(known, r.Standby.Timelines, timestamp.TS(r.At)), known.Consumers

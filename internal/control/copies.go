@@ -14,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -71,6 +72,9 @@ func (s *server) noteCopiedStart(ctx context.Context) error {
 func (s *server) declareLossOfCopies(ctx context.Context, store uint64) error {
 	if err := s.quorum.Sync(ctx); err != nil {
 		return err
+	}
+	if r := s.restore.Local().GetStandby(); r != nil && !r.Sealed && s.node.Version.Active() >= version.Recorded {
+		return nil // A standby has no commits of its own, unless it was promoted after the copy. FinishRestore sees to that.
 	}
 	timelines, known := s.oracle.Timelines()
 	since := timestamp.TS(s.roster.Local().CopiedStart.GetTs())
