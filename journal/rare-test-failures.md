@@ -69,3 +69,14 @@ Two tests failed as an operator would have, so [the product changed](bugs/a-shor
 Control's tests free each port before they use it. We left that, since on Linux each process has a loopback address of its own, and the system does not hand out those ports.
 
 A test that is marked as a known bug cannot fail by passing. It does fail if it ends with another symptom than its own.
+
+## Failures at a load average of 400
+
+These came in one run of CI that shared its cores with several other clusters.
+
+- `restoreFromLog` gave a feed one step's time for the whole test. That time now begins when the restore ends.
+- `no-writer-holds` broke in `TestPromisesHoldUnderOverlappingFaults` and in `TestPromisesHold/hostile_writers`, by up to 1.3 s. Each time control had just found one store much slower than its peers.
+- `TestJavasFeedGivesEverythingOnceThroughKilledPausedAndCutOffNodes`, and in another run `TestARangeWithoutAQuorumStopsNoWritesToOtherRanges`, had a two-phase commit rolled back. We suppose that its writer stalled, and have not shown it.
+- `TestRollingSnapshotGivesWholeTransactionsOverAConnectionThatKeepsBreaking` ran out of time with the seed 10528048438274408482. That seed then passed four times, and 240 others passed on two crowded cores.
+
+Only the first test was changed.

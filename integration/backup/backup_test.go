@@ -67,8 +67,10 @@ func TestTheLogRestoresToAnyTimeAndConsumersCarryOn(t *testing.T) {
 func restoreFromLog(t *testing.T, location string, env ...string) {
 	s, restored, ctx := start(t, cluster.Config{}, env...), start(t, cluster.Config{}, env...), t.Context()
 	early := make(chan error, 1)
+	reading, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	go func() {
-		_, _, err := read(ctx, restored.feed, client.Options{Snapshot: true})
+		_, _, err := readToTheEnd(reading, restored.feed, client.Options{Snapshot: true})
 		early <- err
 	}()
 	s.fill()
@@ -114,6 +116,7 @@ func restoreFromLog(t *testing.T, location string, env ...string) {
 	}
 	restored.wantRows(restored.now(), s.rows(at))
 	restored.wantRows(taken.TS, s.rows(taken.TS))
+	defer time.AfterFunc(stepTimeout, giveUp).Stop()
 	if err := <-early; !errors.As(err, new(*client.HistoryDivergedError)) {
 		t.Errorf("a feed that had begun on the empty cluster ends with: %v", err)
 	}

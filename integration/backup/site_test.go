@@ -238,6 +238,10 @@ func (s *site) wantRows(at client.Timestamp, want map[string]string) {
 func read(ctx context.Context, feed *client.Client, o client.Options) (changes []byte, history string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	return readToTheEnd(ctx, feed, o)
+}
+
+func readToTheEnd(ctx context.Context, feed *client.Client, o client.Options) (changes []byte, history string, _ error) {
 	r, err := feed.Read(ctx, o)
 	if err != nil {
 		return nil, "", err
