@@ -71,7 +71,7 @@ func (x *ImportsRecord) GetFiles() []*ImportedFile {
 
 type ImportedFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The least XXH64 of its keys.
+	// The XXH64 of one of its keys.
 	Mark uint64 `protobuf:"fixed64,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	// A timestamp from before its first import wrote anything.
 	Began         uint64 `protobuf:"fixed64,2,opt,name=began,proto3" json:"began,omitempty"`
