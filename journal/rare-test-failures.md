@@ -80,3 +80,8 @@ These came in one run of CI that shared its cores with several other clusters.
 - `TestRollingSnapshotGivesWholeTransactionsOverAConnectionThatKeepsBreaking` ran out of time with the seed 10528048438274408482. That seed then passed four times, and 240 others passed on two crowded cores.
 
 Only the first test was changed.
+
+## OpenSearch counted its garbage
+
+On a quiet machine, `TestContract/opensearch/LoadOutlastsItsSnapshot` got 429 for three minutes. OpenSearch said that 97% of its heap was used, while its own accounts were all zero.
+The tests run it with the serial collector, which clears old garbage only when the heap is full. Its breaker refuses everything from 95%, so the heap then fills only very slowly. We infer this from the usage, which crept up and never fell. The tests' server now goes by its own accounts.

@@ -23,6 +23,8 @@ func StartOpenSearch(t testing.TB) *OpenSearch {
 	o.command = func() *exec.Cmd {
 		return Java("opensearch", "Launcher", "path.home="+o.dir, "path.repo="+o.dir, "node.name=test", "network.host=127.0.0.1",
 			"http.port="+port, "transport.port=0", "discovery.type=single-node",
+			// The serial collector leaves garbage until the heap is full. OpenSearch would count that, and refuse every request just before.
+			"indices.breaker.total.use_real_memory=false",
 			"http.type=netty4", "transport.type=netty4", "cluster.routing.allocation.disk.threshold_enabled=false")
 	}
 	o.ready = answers(o.URL + "/_cluster/health?wait_for_status=yellow&timeout=1s")
