@@ -41,7 +41,7 @@ test:
 # This test sleeps for eleven minutes, so it runs beside the others.
 SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
 # This one judges real time while it fills some cores, so it runs alone.
-HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$
+HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$|^TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint$$
 
 test-integration:
 	integration/fetch.sh

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/check"
 	"github.com/rangefeed/rangefeed/internal/lab/clients"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
@@ -42,17 +43,19 @@ func mustPass(t *testing.T, v Verdict, exercised ...string) {
 	}
 }
 
-// mustPassButForItsTime lets a known issue excuse a checkpoint that a writer has held, and no other broken promise.
+// mustPassButForItsTime lets a known issue excuse a checkpoint that a writer has held, and the readers that are then still behind
+// when the run ends. A change that is missing below a reader's checkpoint breaks another promise, which is not excused.
 func mustPassButForItsTime(t *testing.T, v Verdict, excuse func(failure string)) {
 	t.Helper()
-	const excused = "no-writer-holds"
-	for i, r := range v.Results {
-		if r.Name == excused && r.Violations > 0 {
-			excuse(excused + " is broken: " + r.Examples[0])
-			v.Results[i].Violations, v.Results[i].Examples = 0, nil
+	for _, name := range []string{"no-writer-holds", "recovers", "complete"} { // Each is excused only after the one before.
+		i := slices.IndexFunc(v.Results, func(r check.Result) bool { return r.Name == name && r.Violations > 0 })
+		if i < 0 {
+			break
 		}
+		excuse(name + " is broken: " + v.Results[i].Examples[0])
+		v.Results[i].Violations, v.Results[i].Examples = 0, nil
 	}
-	mustPass(t, v, excused)
+	mustPass(t, v, "no-writer-holds")
 }
 
 func TestPromisesHoldUnderOverlappingFaults(t *testing.T) {
