@@ -40,7 +40,7 @@ test:
 
 # This test sleeps for eleven minutes, so it runs beside the others.
 SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
-# This one judges real time while it fills some cores, so it runs alone.
+# These judge real time while they fill some cores, so each runs alone.
 HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$|^TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint$$
 
 test-integration:
