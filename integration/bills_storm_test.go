@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 var (
@@ -244,7 +246,7 @@ func (t *storm) judge(byReader [][]reading) {
 			}
 		}
 	}
-	t.Log(count, "answers")
+	note.Printf(t, "%d answers", count)
 	must(t, atLeast(count, 1))
 }
 

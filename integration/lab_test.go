@@ -24,6 +24,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
@@ -190,8 +191,7 @@ func start(t testing.TB, cmd *exec.Cmd) *process {
 	}()
 	t.Cleanup(func() {
 		if p.kill(); t.Failed() && p.output() != "" {
-			out := p.output()
-			t.Logf("%s ended with:\n%s", cmd, out[max(0, len(out)-2000):])
+			note.Printf(t, "%s ended with:\n%s", cmd, p.lastWords())
 		}
 	})
 	return p
@@ -243,6 +243,11 @@ func (p *process) output() string {
 	return string(out)
 }
 
+func (p *process) lastWords() string {
+	out := p.output()
+	return out[max(0, len(out)-2000):]
+}
+
 func (p *process) expectExit(t testing.TB, code int, saying string) {
 	t.Helper()
 	select {
@@ -251,7 +256,7 @@ func (p *process) expectExit(t testing.TB, code int, saying string) {
 		t.Fatalf("%s did not exit", p.cmd)
 	}
 	if got := p.cmd.ProcessState.ExitCode(); got != code || !strings.Contains(p.output(), saying) {
-		t.Fatalf("%s exited with %d, want %d and the words %q", p.cmd, got, code, saying)
+		t.Fatalf("%s exited with %d, want %d and the words %q:\n%s", p.cmd, got, code, saying, p.lastWords())
 	}
 }
 

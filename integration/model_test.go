@@ -26,6 +26,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 var (
@@ -172,7 +173,7 @@ func pick[T any](s *story, from ...T) T { return from[s.random.IntN(len(from))] 
 func (s *story) tell() {
 	defer func() {
 		if s.Failed() || testing.Verbose() {
-			s.Logf("the story, with @ for %s:\n%s", s.name, strings.Join(s.steps, "\n"))
+			note.Printf(s, "the story, with @ for %s:\n%s", s.name, strings.Join(s.steps, "\n"))
 		}
 	}()
 	// Each story has only some of the keys, amounts and steps, so that those meet often.

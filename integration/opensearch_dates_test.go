@@ -12,6 +12,7 @@ import (
 	_ "time/tzdata"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 // generatedSpellings returns JSON values, each with the moment that it means, or nil if it means none.
@@ -100,7 +101,7 @@ func generatedDates(t *testing.T, o openSearchSystem) {
 		}
 		must(t, h.apply(20, changes...), o.call("POST", "/"+index+"/_refresh", nil, nil))
 		must(t, o.call("POST", "/"+index+"/_search", []byte(`{"size":10000,"sort":["value.x"]}`), &found))
-		t.Logf("%s has taken %d of %d spellings", index, len(found.Hits.Hits), len(spellings))
+		note.Printf(t, "%s has taken %d of %d spellings", index, len(found.Hits.Hits), len(spellings))
 		must(t, atLeast(len(found.Hits.Hits), 1000))
 		for _, hit := range found.Hits.Hits {
 			want, got := spellings[hit.Source.Key], time.UnixMilli(hit.Sort[0]).UTC()

@@ -92,3 +92,10 @@ Both failed while two more runs of OpenSearch's tests shared the cores.
 
 - `TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint` saw a checkpoint of 3.09 s. It keeps its limit, and now has the cores to itself.
 - In `TestNoWriterHoldsTheReadersOfACrampedCaptureNode`, three readers were still 38 s behind at the end. That is its known issue, but it also breaks `recovers` and `complete`, which the narrowed mark no longer excused. Those are now excused after a held checkpoint, and no other promise is.
+
+## A mark excuses only its own symptom
+
+`knownbug.Expected` used to accept any output that contained its pattern, so a run that also lost a commit passed. Now each failure must match.
+Go 1.26 prints `t.Log` and `t.Error` alike, and a `*testing.T` cannot be wrapped where callers need that type. So what a marked test may call writes through `internal/lab/note`, which prints no file and line, and a test of the sources keeps it so.
+
+Three marks failed under the new rule. Two had found their symptom only in a log that was printed afterwards, and one had a second symptom of the same bug.

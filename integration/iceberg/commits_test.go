@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/iceberg"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -78,7 +79,7 @@ func afterManyCommits(t *testing.T, s site) {
 		for range 2 {
 			began := time.Now()
 			same(t, s.spark(t, totalsQuery+"many.loads"), d.totals())
-			t.Log("the query took", time.Since(began))
+			note.Printf(t, "the query took %v", time.Since(began))
 		}
 	}
 	must(t, d.Write(t.Context(), d.changes(100_000)), d.Commit(t.Context(), d.progress))
@@ -91,7 +92,7 @@ func afterManyCommits(t *testing.T, s site) {
 	var files, rows, deletes, snapshots int
 	counts := s.spark(t, "SELECT count(*), sum(IF(content = 0, record_count, 0)), sum(IF(content = 2, record_count, 0)), (SELECT count(*) FROM many.loads.snapshots) FROM many.loads.files")
 	_, err := fmt.Sscanf(counts[0], "%d|%d|%d|%d", &files, &rows, &deletes, &snapshots)
-	t.Logf("%d files with %d rows and %d deletes, and %d snapshots", files, rows, deletes, snapshots)
+	note.Printf(t, "%d files with %d rows and %d deletes, and %d snapshots", files, rows, deletes, snapshots)
 	if err != nil || files > 50 || deletes > rows/2 || snapshots > iceberg.DefaultMaxSnapshots {
 		t.Error("that is too many", err)
 	}

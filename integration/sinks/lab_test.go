@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 // patience bounds each wait.
@@ -92,7 +93,7 @@ func (l lab) start(t testing.TB, args ...string) process {
 	must(t, p.Start(), log.Close())
 	t.Cleanup(func() {
 		if _ = p.Wait(); t.Failed() {
-			t.Logf("%v said:\n%.4000s", args, p.output())
+			note.Printf(t, "%v said:\n%.4000s", args, p.output())
 		}
 	})
 	return p

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 	"github.com/rangefeed/rangefeed/internal/sink/webhook"
@@ -121,7 +122,7 @@ func TestAWebhookUsesNoNumberAgainAfterItsNameWasDeleted(t *testing.T) {
 
 func TestAWebhookThatWakesUsesNoNumberAgainAfterACopyHasRunAndItsNameWasDeleted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A paused webhook sink reuses numbers if a copy of its outbox has run and its name has been deleted", `event \d+ was .*, and is now`) {
+	if knownbug.Expected(t, "A paused webhook sink reuses numbers if a copy of its outbox has run and its name has been deleted", `event \d+ was .*, and is now|has applied \S+ 0 times`) {
 		return
 	}
 	e, l, original, copied := startNumberedEndpoint(t), startLab(t), t.TempDir(), t.TempDir()
@@ -188,7 +189,7 @@ func (w heldWriter) Commit(ctx context.Context, p sink.Progress) error {
 
 func TestWebhooksThatStartTogetherOnDivergedOutboxesUseNoNumberTwice(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "Webhook sinks that start at the same moment on two diverged copies of an outbox can reuse numbers", `event \d+ was .*, and is now`) {
+	if knownbug.Expected(t, "Webhook sinks that start at the same moment on two diverged copies of an outbox can reuse numbers", `event \d+ was .*, and is now|has applied \S+ 0 times`) {
 		return
 	}
 	e, l, ahead, behind := startNumberedEndpoint(t), startLab(t), t.TempDir(), t.TempDir()
@@ -222,8 +223,8 @@ func TestWebhooksThatStartTogetherOnDivergedOutboxesUseNoNumberTwice(t *testing.
 	<-started
 	err := run(ahead, &heldOutbox{mayAnnounce: 9, beforeCommit: sync.OnceFunc(func() {
 		close(checked)
-		t.Log("the earlier sink ended with ", <-ended)
+		note.Printf(t, "the earlier sink ended with %v", <-ended)
 	})})
-	t.Log("the later sink ended with ", err) // Either may be refused.
+	note.Printf(t, "the later sink ended with %v", err) // Either may be refused.
 	e.hasOnce("load/1")
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
@@ -27,7 +28,7 @@ var (
 )
 
 func seeded(t *testing.T) *rand.Rand {
-	t.Logf("-restart-seed %d", *restartSeed)
+	note.Printf(t, "-restart-seed %d", *restartSeed)
 	return rand.New(rand.NewPCG(*restartSeed, 0))
 }
 

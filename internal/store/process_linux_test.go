@@ -14,6 +14,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 )
 
@@ -97,7 +98,7 @@ func (s *site) askForLargeValues(n *cluster.Node, gets int) (values int) {
 	var peakKiB int
 	_, err = fmt.Sscan(peak, &peakKiB)
 	s.check(err)
-	t.Logf("%d values took %v, and the store's memory peaked at %d MiB", values, took, peakKiB>>10)
+	note.Printf(t, "%d values took %v, and the store's memory peaked at %d MiB", values, took, peakKiB>>10)
 	if peakKiB > 2<<20 {
 		t.Fatal("the store held the replies that were not read")
 	}

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 const variable = "RANGEFEED_SEED"
@@ -47,7 +49,7 @@ func drawOf(t testing.TB) draw {
 	}
 	d, late := draws.LoadOrStore(t.Context(), draw{seed, rand.New(&lockedSource{source: rand.NewPCG(seed, 0)})})
 	if !late {
-		t.Logf("%s=%d", variable, seed)
+		note.Printf(t, "%s=%d", variable, seed)
 	}
 	return d.(draw)
 }

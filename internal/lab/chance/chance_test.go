@@ -1,19 +1,17 @@
 package chance
 
 import (
-	"fmt"
+	"io"
 	"strings"
 	"testing"
 )
 
 type overheard struct {
 	testing.TB
-	logged []string
+	logged strings.Builder
 }
 
-func (o *overheard) Logf(format string, args ...any) {
-	o.logged = append(o.logged, fmt.Sprintf(format, args...))
-}
+func (o *overheard) Output() io.Writer { return &o.logged }
 
 func TestTheLoggedSeedMakesTheSameChoicesAgain(t *testing.T) {
 	run := func(given string) (choices [4]uint64, seed string) {
@@ -21,10 +19,10 @@ func TestTheLoggedSeedMakesTheSameChoicesAgain(t *testing.T) {
 			t.Setenv(variable, given)
 			o := &overheard{TB: t}
 			choices = [...]uint64{Of(o).Uint64(), Of(o).Uint64(), Stream(o, "a").Uint64(), Stream(o, "b").Uint64()}
-			if len(o.logged) != 1 || choices[0] == choices[1] || choices[2] == choices[3] {
-				t.Fatalf("it logged %q, and chose %v", o.logged, choices)
+			if strings.Count(o.logged.String(), "\n") != 1 || choices[0] == choices[1] || choices[2] == choices[3] {
+				t.Fatalf("it logged %q, and chose %v", o.logged.String(), choices)
 			}
-			seed = strings.TrimPrefix(o.logged[0], variable+"=")
+			_, seed, _ = strings.Cut(strings.TrimSpace(o.logged.String()), variable+"=")
 		})
 		return choices, seed
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
@@ -136,7 +137,7 @@ func testRanges(s site, watch stall.Watch) {
 			excused := store.State == "slow" && watch.Stalled() > 0 // At most one is, and that is given nothing.
 			short := (store.Leaders < 5 || store.Replicas < 20) && !excused
 			if short || st.Ranges != 63 || st.Leaderless+st.UnderReplicated != 0 {
-				s.Logf("after scattering: %+v", st)
+				note.Printf(s, "after scattering: %+v", st)
 				return false
 			}
 		}

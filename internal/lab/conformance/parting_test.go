@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 // awaitParting waits until each of some stores has parted from a peer.
@@ -22,7 +23,7 @@ func (s site) awaitCheckpoint(after string) {
 	s.Helper()
 	began, now := time.Now(), s.now()
 	s.eventually("the checkpoint goes on after "+after, func() bool { return s.status().Captures[0].Checkpoint > now })
-	s.Logf("status showed a new checkpoint %s after %s", time.Since(began).Round(time.Millisecond), after)
+	note.Printf(s, "status showed a new checkpoint %s after %s", time.Since(began).Round(time.Millisecond), after)
 }
 
 // Three stores have nowhere to put the dead one's replicas, so only the partings can help.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
@@ -26,7 +27,7 @@ func (s site) runSteps(heading string, env ...string) string {
 	if err != nil {
 		s.Fatalf("%s: %v\n%s", heading, err, out)
 	}
-	s.Logf("%s", out)
+	note.Printf(s, "%s", out)
 	return string(out)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -129,7 +130,7 @@ func (s site) keptAll(confirmed []string, from ts) {
 			s.Fatalf("%s was confirmed; in the feed: %t, in the store: %t", key, inFeed[key], inStore[key])
 		}
 	}
-	s.Logf("%d commits were confirmed", len(confirmed))
+	note.Printf(s, "%d commits were confirmed", len(confirmed))
 }
 
 func TestStatusAllowsNoStepWhileOneMoreFailureWouldStopTheCluster(t *testing.T) {

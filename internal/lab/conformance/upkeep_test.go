@@ -18,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -70,7 +71,7 @@ func (y yard) await(what string, met func() bool) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-	y.Logf("%s after %.1f s: %d ranges, %d MiB in a store", what, time.Since(began).Seconds(), len(y.ranges()), y.largestStore()>>20)
+	note.Printf(y, "%s after %.1f s: %d ranges, %d MiB in a store", what, time.Since(began).Seconds(), len(y.ranges()), y.largestStore()>>20)
 }
 
 func (y yard) ranges() []client.RangeStatus {

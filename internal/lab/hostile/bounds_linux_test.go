@@ -25,6 +25,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
@@ -189,7 +190,7 @@ func (t target) mustLevelOff() {
 			}
 		}
 	}
-	t.Logf("the largest node reached %d MiB", slices.Max(slices.Collect(maps.Values(peaks)))/mib)
+	note.Printf(t, "the largest node reached %d MiB", slices.Max(slices.Collect(maps.Values(peaks)))/mib)
 }
 
 func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {

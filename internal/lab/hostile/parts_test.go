@@ -14,6 +14,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -145,7 +146,7 @@ func outlastsAbandonedParts(t target) {
 		t.Errorf("%d lone parts have committed", committed.Load())
 	}
 	t.expectEmpty("b-flood")
-	t.Logf("the checkpoint's greatest age was %s", watch.greatestAge())
+	note.Printf(t, "the checkpoint's greatest age was %s", watch.greatestAge())
 	t.put("b-flood0", []byte("v"))
 }
 

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,9 +35,9 @@ const (
 //		return
 //	}
 //
-// A failure that does not match the symptom, or a panic, fails the suite: that test would
-// still fail after a fix, and so shows nothing. A marked test that passes is accepted,
-// because many of these bugs are races, or depend on the machine.
+// Every failure must match the symptom. Any other, or a panic, fails the suite, so that
+// one bug cannot hide another. A message of t.Log counts as a failure: use package note.
+// A marked test that passes is accepted, because many of these bugs are races, or depend on the machine.
 func Expected(t *testing.T, issue, symptom string) (ran bool) {
 	t.Helper()
 	if os.Getenv(unmarked) == "fail" {
@@ -64,11 +65,16 @@ func Expected(t *testing.T, issue, symptom string) (ran bool) {
 	return true
 }
 
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+var (
+	crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+	// A failure begins with its file and line, and its further lines are indented more.
+	failure = regexp.MustCompile(`(?m)^ {4}\S+:\d+: .*(\n {8}.*)*`)
+)
 
-// shows reports whether a failed test's output has the symptom, and no crash of the test itself.
+// shows reports whether each failure in a test's output has the symptom, and the test itself has not crashed.
 func shows(out []byte, symptom string) bool {
-	return regexp.MustCompile(symptom).Match(out) && !crash.Match(out)
+	failures, expected := failure.FindAll(out, -1), regexp.MustCompile(symptom)
+	return len(failures) > 0 && len(slices.DeleteFunc(failures, expected.Match)) == 0 && !crash.Match(out)
 }
 
 // Excuse reports a failure that a known issue explains, for a test that also checks what the issue

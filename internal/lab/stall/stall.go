@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -77,7 +78,7 @@ func (w Watch) Retry(threshold time.Duration, try func() error) {
 		if stalled < threshold || time.Since(began) > patience {
 			w.t.Fatalf("%v (the machine has stalled for %s)", err, stalled)
 		}
-		w.t.Logf("trying again, since the machine has stalled for %s: %v", stalled, err)
+		note.Printf(w.t, "trying again, since the machine has stalled for %s: %v", stalled, err)
 		time.Sleep(time.Second) // The product needs a moment to get over a stall.
 		w = next
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 // coresEach is what one overload takes. They run side by side only if each has its own.
@@ -102,7 +103,7 @@ func (o overload) run(t *testing.T, first int) {
 			t.Fatalf("%v\n%s", err, out)
 		}
 		peak := must(strconv.Atoi(string(rates[2])))
-		t.Logf("the stores carry %d a second", peak)
+		note.Printf(t, "the stores carry %d a second", peak)
 		load := "1100"
 		if peak >= 4500 {
 			load = "3000"
@@ -128,7 +129,7 @@ func (o overload) judge(t testing.TB, exitCode int, out string) {
 	case 100*must(strconv.Atoi(rates[2])) < o.percent*must(strconv.Atoi(rates[1])):
 		knownbug.Excuse(t, o.issue, "the overload has outlasted its cause:\n"+out)
 	default:
-		t.Log(out)
+		note.Printf(t, "%v", out)
 	}
 }
 

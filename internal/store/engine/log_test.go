@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rangefeed/rangefeed/internal/disk/crashfs"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 const smallLogFileBytes = 16 << 10
@@ -141,7 +142,7 @@ func cutAtEachCall(t *testing.T, seed uint64, reused *atomic.Bool) {
 			check(t, after.Close())
 		}
 	}
-	t.Logf("cut the power at %d calls", len(cuts))
+	note.Printf(t, "cut the power at %d calls", len(cuts))
 }
 
 func TestTheWriterGoesOnAndReadsItsWritesWhileTheDiskHangs(t *testing.T) {

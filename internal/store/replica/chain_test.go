@@ -11,6 +11,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -128,7 +129,7 @@ func (c *chain) oneIn(n int) bool { return c.IntN(n) == 0 }
 func (c *chain) note(format string, args ...any) {
 	if *chainSeeds == 1 {
 		c.Helper()
-		c.Logf("%v: %s", c.oracle.Sub(c.began), fmt.Sprintf(format, args...))
+		note.Printf(c, "%v: %s", c.oracle.Sub(c.began), fmt.Sprintf(format, args...))
 	}
 }
 

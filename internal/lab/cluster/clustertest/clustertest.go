@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 const readyTimeout = 90 * time.Second
@@ -84,7 +85,7 @@ func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
 		}
 		if t.Failed() {
 			for _, n := range c.Nodes() {
-				t.Logf("the log of %s ends with:\n%s", n.Name, n.LogTail())
+				note.Printf(t, "the log of %s ends with:\n%s", n.Name, n.LogTail())
 			}
 		}
 		if err := c.Close(); err != nil {
