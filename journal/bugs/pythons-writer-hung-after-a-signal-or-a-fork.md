@@ -4,15 +4,15 @@
 
 **Cause.** An exception from a signal's handler can leave a lock of grpcio's channel held. And gRPC skips its own handling of a fork while another thread is in a call, so the child inherited connections and held locks.
 
-**Fix.** Each call runs in a thread of its own, where no handler runs, and its caller waits for a bounded time. Dropping the channel after an exception was not enough, since other threads may already wait for its lock. A fork waits for the calls under way, and closes the channels. The routes need no lock any more. A child cannot write to its parent's transaction, since two different sets of writes would have one name.
+**The first fix failed.** It ran each call in a thread of its own, had a fork wait for the calls under way, and closed the channels. We then guessed that gRPC's shutdown was at fault, and kept an idle channel open.
+A tester of the fix still saw a child hang in `grpc.insecure_channel`, after 529 forks in one run and 1,002 in another. The fix also made a new bug: Python discards an exception in a fork's hook, so a program whose fork was waiting there ran on after SIGTERM, in 8 of 8 runs.
 
-**A wrong guess.** With all channels closed, a child still hung now and then under load, apparently because gRPC was shutting down during the fork. One idle channel now stays open.
+**Fix.** The writer uses grpclib, which has no threads of its own. One thread runs its event loop, and callers hand it their requests through queues that take no lock. A child leaves its parent's loop alone, and starts another. A fork waits for nothing. The tester's script then passed 5,109 forks.
 
-**Cost.** Each request starts a thread, and the parent connects again after a fork.
+**Other options.** A blocking connection for each call needs no thread, but a commit to a thousand ranges would open a thousand at once. A process beside each child could keep grpcio, at the cost of an interpreter for each.
 
-**Test.** `TestPythonsWriterSurvivesSignalsAndForks`.
+**What remains is Python's own.** The hook of its `logging` module can still swallow a signal that comes during the fork itself, as in any program. That happened in one of the script's eight runs.
 
-## What a tester of the fix found
+**Cost.** Users must install the extra again. HTTP/2 is now spoken in Python, under the interpreter's lock.
 
-Both are open. With two threads writing in the parent, a child hung in `grpc.insecure_channel` after 529 forks in one run, and 1,002 in another. A thread of gRPC probably held a mutex at the fork.
-And Python discards an exception that is raised in a fork's hook. So a handler's `SystemExit` is lost while the fork waits for calls, which the fix has made far likelier.
+**Tests.** `TestPythonsWriterSurvivesSignalsAndForks`, and `python/tests/test_channels.py`.

@@ -38,12 +38,16 @@ class Nodes:
         self.tls()  # A missing file is an OSError, which later on would be retried for ever.
 
     def tls(self) -> ssl.SSLContext | None:
-        """Reads the certificates. Each connection does, so that renewed ones are picked up."""
-        if self._certs is None:
-            return None
-        context = ssl.create_default_context(cafile=self._certs / "ca.crt")
-        context.load_cert_chain(self._certs / "tls.crt", self._certs / "tls.key")
-        return context
+        return read_certs(self._certs)
+
+
+def read_certs(certs: Path | None) -> ssl.SSLContext | None:
+    """Each connection reads the certificates, so that renewed ones are picked up."""
+    if certs is None:
+        return None
+    context = ssl.create_default_context(cafile=certs / "ca.crt")
+    context.load_cert_chain(certs / "tls.crt", certs / "tls.key")
+    return context
 
 
 class Tries:

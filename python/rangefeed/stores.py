@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-from .channels import Channels, Unanswered, start
+from .background import start
+from .channels import Channels, Unanswered, host_and_port
 from .errors import Refused, Unavailable
 from .owner import new_owner
 from .wire import Field, Message, decode_key, encode_key, pack
@@ -86,6 +87,8 @@ class Stores:
         if isinstance(control, str) or not control:
             raise ValueError("give a list with the address of at least one control node")
         self._control = list(control)
+        for address in control:
+            host_and_port(address)
         directory = None if certs is None else Path(certs)
         self._channels = Channels(directory)
         # Sorted, and without overlaps. It is only ever replaced, so it needs no lock that a signal or a fork could leave held.

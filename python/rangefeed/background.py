@@ -1,0 +1,84 @@
+"""The threads that do the writer's work.
+
+An exception from a signal's handler can leave a lock held, and so can a fork. So the program's own threads take none: they hand work over, and wait on a queue.
+"""
+
+import _thread
+import asyncio
+import os
+import queue
+import selectors
+from collections.abc import Callable, Coroutine
+from typing import TypeVar
+
+T = TypeVar("T")
+
+
+def start(job: Callable[[], T], results: "queue.SimpleQueue[tuple[T] | BaseException]") -> None:
+    """Runs a job in a new thread, or in this one if Python starts no more."""
+
+    def run() -> None:
+        try:
+            results.put((job(),))
+        except BaseException as failure:
+            results.put(failure)
+
+    if not _start_thread(run):
+        run()
+
+
+def _start_thread(run: Callable[[], None]) -> bool:
+    try:
+        _thread.start_new_thread(run, ())  # Thread.start would take a lock.
+    except RuntimeError as failure:  # Python starts none while it exits, and an atexit function may still write.
+        if "new thread" not in str(failure):
+            raise
+        return False
+    return True
+
+
+class Loop:
+    """The event loop that does all of one process's I/O."""
+
+    def __init__(self) -> None:
+        # A child would share an epoll object with its parent, and could take the parent's sockets out of it.
+        self._loop = asyncio.SelectorEventLoop(getattr(selectors, "PollSelector", selectors.SelectSelector)())
+        self._tasks: set[asyncio.Task[object]] = set()
+        self._threaded = _start_thread(self._loop.run_forever)
+
+    @staticmethod
+    def here() -> "Loop":
+        if os.getpid() not in _current:
+            _ever.append(loop := Loop())
+            if _current.setdefault(os.getpid(), loop) is not loop:
+                loop.soon(loop._loop.stop)
+        return _current[os.getpid()]
+
+    def is_here(self) -> bool:
+        return _current.get(os.getpid()) is self
+
+    def soon(self, job: Callable[[], object]) -> None:
+        self._loop.call_soon_threadsafe(job)
+
+    def run(self, job: Callable[[], Coroutine[object, object, T]], seconds: float) -> T:
+        """Returns the job's result, or raises queue.Empty and lets it run on."""
+        if not self._threaded:
+            return self._loop.run_until_complete(job())
+        done: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
+
+        def begin() -> None:
+            self._tasks.add(task := self._loop.create_task(job()))
+            task.add_done_callback(self._tasks.discard)
+            task.add_done_callback(done.put)
+
+        self.soon(begin)
+        return done.get(timeout=seconds).result()
+
+
+_current: dict[int, Loop] = {}
+_ever: list[Loop] = []
+"""A child neither uses nor collects its parent's loop, so it says nothing on the parent's connections."""
+
+if hasattr(os, "register_at_fork"):
+    # A process can get the id of an ancestor that has ended. The hook runs no Python code, in which a signal's exception would be lost.
+    os.register_at_fork(after_in_child=_current.clear)
