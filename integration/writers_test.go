@@ -216,6 +216,25 @@ func TestStockJavaCommitsAnEmptyValue(t *testing.T) {
 	}
 }
 
+func TestStockJavaNeverCallsAnEmptyValueMissing(t *testing.T) {
+	t.Parallel()
+	l := startLabOf(t, cluster.Config{Captures: 1})
+	ours, stock := drive(t, l.javaCalls("ours", "tikv")), drive(t, l.javaCalls("stock", "tikv"))
+	_, err := ours(storeCall{"commit", 0, "a=", ""})
+	must(t, err)
+	at := l.now(t)
+	if got, err := stock(storeCall{"get", at, "a", ""}); err == nil || !strings.Contains(err.Error(), "read it with batchGet, or with io.rangefeed.Transaction") {
+		t.Errorf("the get gave %q: %v", got, err)
+	}
+	absent, err := stock(storeCall{"get", at, "absent", ""})
+	must(t, err)
+	batch, err := stock(storeCall{"batch", at, "a", ""})
+	must(t, err)
+	if own, err := ours(storeCall{"get", at, "a", ""}); err != nil || own == absent || own != batch {
+		t.Errorf("our get gave %q, batchGet %q, and a missing key %q: %v", own, batch, absent, err)
+	}
+}
+
 func TestThreadsThatCommitOneJavaTransactionAreToldTheSame(t *testing.T) {
 	t.Parallel()
 	l := startLabOf(t, cluster.Config{Captures: 1})

@@ -2,9 +2,10 @@ package kv
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/agent"
 )
 
 type emptyValuesKey struct{}
@@ -16,23 +17,14 @@ func takingEmptyValues(ctx context.Context) context.Context {
 
 // refuseEmptyValues makes any other get of an empty value fail. The stock client would call the key missing.
 func refuseEmptyValues(ctx context.Context, reply any) {
-	if ctx.Value(emptyValuesKey{}) != nil {
+	refusal := agent.RefuseEmptyValue(reply)
+	if refusal == nil || ctx.Value(emptyValuesKey{}) != nil {
 		return
-	}
-	refusal := func(subject string) *kvrpcpb.KeyError {
-		return &kvrpcpb.KeyError{Abort: subject + " has an empty value, which Get and BatchGet of TiKV's client cannot return: read it with Iter, or with a kv.DB"}
 	}
 	switch reply := reply.(type) {
 	case *kvrpcpb.GetResponse:
-		if reply != nil && reply.RegionError == nil && reply.Error == nil && !reply.NotFound && len(reply.Value) == 0 {
-			reply.Error = refusal("the key")
-		}
+		reply.Error = refusal
 	case *kvrpcpb.BatchGetResponse:
-		for _, pair := range reply.GetPairs() {
-			if pair.Error == nil && len(pair.Value) == 0 {
-				reply.Error = refusal(fmt.Sprintf("the key %.64q", pair.Key))
-				return
-			}
-		}
+		reply.Error = refusal
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func (s site) expectNoEmptyValueMissed(t *testing.T, stock *txnkv.Client) {
@@ -39,9 +38,6 @@ func TestAGetThroughOpenNeverCallsAnEmptyValueMissing(t *testing.T) {
 }
 
 func TestAStockGetNeverCallsAnEmptyValueMissing(t *testing.T) {
-	if knownbug.Expected(t, "The gets of stock TiKV clients take an empty value for a missing key", "an empty value was called missing") {
-		return
-	}
 	s := startSite(t, cluster.Config{})
 	stock, err := txnkv.NewClient(s.ControlAddrs())
 	succeed(t, err)
