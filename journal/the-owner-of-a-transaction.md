@@ -12,3 +12,5 @@ A store hashes a name and the client's secret into a lock's owner. The name was 
 These were only argued. **The choice:** a client reads the name from its first certificate, and sends it beside its secret. A store hashes that name in place of the connection's. Until a certificate is renamed, the owner is the one that every earlier store computes, so no cluster version is needed. The name need not be proved, since the secret is what keeps others out.
 
 Two cases remain. A store of an earlier release ignores the name, so a renaming must wait until all stores are upgraded. And a stock TiKV client sends no secret. Its primary under one name and its secondaries under another are the same bytes as an impostor who locks a victim's primary first and commits it. The stores must roll the secondaries back in that case, and the primary's store does not know that there are any.
+
+One cure for that case is left to try. A store could answer such a client's prewrite of secondaries only once it has heard that the same name holds the primary. That is safe against an impostor too. But it would add a question between stores, of about 20 ms, to every commit of a stock client that has certificates and spans ranges.
