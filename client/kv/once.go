@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -18,7 +19,7 @@ import (
 type ForgottenError = sequence.ForgottenError
 
 // Once keeps a transaction from being applied twice. Give it a key that names the request and is used for nothing else.
-// If a transaction with that key has committed, Once returns its commit timestamp, and this one should be abandoned.
+// If a transaction with that key has committed, Once returns its commit timestamp, and this one should be abandoned: Commit refuses its writes.
 // Otherwise it returns zero, and at most one of the transactions that were told so can commit.
 //
 // The key is only locked, so it shows in no scan and no feed. The stores remember it for as long as they keep history.
@@ -29,7 +30,29 @@ func (t *Txn) Once(ctx context.Context, key []byte) (Timestamp, error) {
 	if request := t.writesAsRequest(); request != nil {
 		return t.OnceFor(ctx, key, request)
 	}
-	return t.once(ctx, key)
+	return t.claim(ctx, key)
+}
+
+// claim notes whether the transaction is for a new request.
+func (t *Txn) claim(ctx context.Context, key []byte) (Timestamp, error) {
+	told, doubt := t.once(ctx, key)
+	if first, err := onRecord(told, doubt); err == nil {
+		t.repeats, t.isNew = max(t.repeats, told), t.isNew || first == 0
+	}
+	return told, doubt
+}
+
+// refuseRepeat keeps a transaction from writing if all that it is for has been applied.
+func (t *Txn) refuseRepeat() error {
+	if t.repeats == 0 || t.isNew {
+		return nil
+	}
+	for _, m := range t.mutations {
+		if m.Op != kvrpcpb.Op_Lock {
+			return fmt.Errorf("nothing was written, since this request's key has committed at %d: abandon a transaction if Once returns a timestamp", t.repeats)
+		}
+	}
+	return nil
 }
 
 func (t *Txn) once(ctx context.Context, key []byte) (Timestamp, error) {

@@ -16,6 +16,8 @@ import (
 // A request locks its key with requestSuffix too, both alone and followed by its digest.
 const requestSuffix = "/request/"
 
+var errJustForgotten = errors.New("this request's key was used before, and the horizon has just passed what it was used for; if you send it again, it counts as new")
+
 // A ReusedError says that the key of a request has been used for another. The transaction should be abandoned.
 type ReusedError struct {
 	// Commit is when the other one committed.
@@ -29,7 +31,7 @@ func (e *ReusedError) Error() string {
 // OnceFor is [Txn.Once] with the request's content, which must be the same bytes in every repeat.
 // It returns a [*ReusedError] if the key has committed with other content.
 func (t *Txn) OnceFor(ctx context.Context, key, request []byte) (Timestamp, error) {
-	told, doubt := t.once(ctx, key)
+	told, doubt := t.claim(ctx, key)
 	first, err := onRecord(told, doubt)
 	if err != nil {
 		return 0, err
@@ -38,7 +40,7 @@ func (t *Txn) OnceFor(ctx context.Context, key, request []byte) (Timestamp, erro
 	if first == 0 {
 		err = errors.Join(t.Lock(anyRequest), t.Lock(thisRequest))
 	} else {
-		err = t.checkSame(ctx, first, anyRequest, thisRequest)
+		err = t.checkSame(ctx, first, key, anyRequest, thisRequest)
 	}
 	if err != nil {
 		return 0, err
@@ -48,14 +50,19 @@ func (t *Txn) OnceFor(ctx context.Context, key, request []byte) (Timestamp, erro
 
 // checkSame refuses a request that is not the one which committed at first. The absence of its own key
 // proves nothing, since the first may have had no content, and the horizon may pass it at any moment.
-func (t *Txn) checkSame(ctx context.Context, first Timestamp, anyRequest, thisRequest []byte) error {
+func (t *Txn) checkSame(ctx context.Context, first Timestamp, key, anyRequest, thisRequest []byte) error {
 	if ts, err := onRecord(t.once(ctx, thisRequest)); err != nil || ts == first {
 		return err
 	}
-	if ts, err := onRecord(t.once(ctx, anyRequest)); err != nil || ts != first {
+	if ts, err := onRecord(t.once(ctx, anyRequest)); err != nil {
+		return err
+	} else if ts == first {
+		return &ReusedError{first}
+	}
+	if ts, err := onRecord(t.once(ctx, key)); err != nil || ts == first {
 		return err
 	}
-	return &ReusedError{first}
+	return errJustForgotten
 }
 
 // onRecord returns the commit that the stores know of, even if a loss has put it in doubt.

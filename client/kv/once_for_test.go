@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tikv/client-go/v2/tikvrpc"
 
@@ -81,6 +83,60 @@ func TestOnceForIsNotMisledByALaterRivalThatStillHasLocks(t *testing.T) {
 	})
 	succeed(t, err)
 	if ts, err := txn.OnceFor(ctx, key, []byte("pay 2")); !kv.IsConflict(err) && !errors.As(err, new(*kv.ReusedError)) {
+		t.Errorf("another request was told %d, %v", ts, err)
+	}
+}
+
+func TestARepeatThatIsNotAbandonedWritesNothing(t *testing.T) {
+	db, _ := startSite(t, cluster.Config{}).connect(t, kv.Sequenced, nil)
+	send := func(value string, ids ...string) error {
+		_, err := db.Update(t.Context(), func(txn *kv.Txn) error {
+			for _, id := range ids {
+				if _, err := txn.Once(t.Context(), []byte(id)); err != nil || value == "" {
+					return err
+				}
+			}
+			return txn.Set([]byte("invoice"), []byte(value))
+		})
+		return err
+	}
+	succeed(t, errors.Join(send("due", "issue"), send("paid", "pay"), send("", "issue")))
+	if err := send("due", "issue"); err == nil {
+		t.Error("the repeat has committed")
+	}
+	expectValues(t, db, map[string]string{"invoice": "paid"})
+	succeed(t, send("refunded", "pay", "refund")) // A batch may leave out only the requests that it repeats.
+	expectValues(t, db, map[string]string{"invoice": "refunded"})
+}
+
+func TestOnceForConfirmsNoOtherRequestAsTheHorizonPassesTheFirst(t *testing.T) {
+	s := startSite(t, cluster.Config{})
+	db, _ := s.connect(t, kv.Sequenced, nil)
+	ctx, key := t.Context(), []byte("id")
+	_, err := db.Update(ctx, func(txn *kv.Txn) error {
+		_, err := txn.OnceFor(ctx, key, []byte("pay 1"))
+		return err
+	})
+	succeed(t, err)
+	forget := sync.OnceFunc(func() {
+		s.forceHorizon(t)
+		for first := kv.Timestamp(1); first != 0; time.Sleep(20 * time.Millisecond) {
+			txn, err := db.Begin(ctx)
+			succeed(t, err)
+			first, err = txn.Once(ctx, key)
+			succeed(t, err)
+		}
+	})
+	later, _ := s.connect(t, kv.Sequenced, nil)
+	later.TiKV().SetTiKVClient(wire{later.TiKV().GetTiKVClient(), func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
+		if req.Type == tikvrpc.CmdPrewrite && len(req.Prewrite().PrimaryLock) > len(key) {
+			forget()
+		}
+		return send()
+	}})
+	txn, err := later.Begin(ctx)
+	succeed(t, err)
+	if ts, err := txn.OnceFor(ctx, key, []byte("pay 2")); err == nil || !strings.Contains(err.Error(), "the horizon has just passed") {
 		t.Errorf("another request was told %d, %v", ts, err)
 	}
 }

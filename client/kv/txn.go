@@ -37,6 +37,9 @@ type Txn struct {
 	ended     bool
 	// heardOf is the latest commit that Once has found. It may lie above the start, and its other keys may still be locked.
 	heardOf Timestamp
+	// repeats is a commit that Once has told of, and isNew says that it has found none for some key.
+	repeats Timestamp
+	isNew   bool
 	// committed and failure are what Commit has last returned.
 	committed Timestamp
 	failure   error
@@ -247,6 +250,9 @@ func (t *Txn) Commit(ctx context.Context) (Timestamp, error) {
 func (t *Txn) send(ctx context.Context) (Timestamp, error) {
 	if len(t.mutations) == 0 {
 		return 0, nil
+	}
+	if err := t.refuseRepeat(); err != nil {
+		return 0, err
 	}
 	if t.db.advice.Sequenced() {
 		call := oneCall{db: t.db, read: sequence.Blind, blind: t.blind, hasRead: t.hasRead}
