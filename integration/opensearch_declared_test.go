@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -131,19 +130,6 @@ func declaredInATemplate(t *testing.T, o openSearchSystem) {
 	o.expectCounts(t, "declared_off", map[string]int{"*:*": 2, "Fresno": 0})
 }
 
-func TestOpenSearchFindsThatAJSONColumnExists(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "In OpenSearch, `exists` finds nothing on a `json` column", "_exists_:stops finds 0 documents") {
-		return
-	}
-	o := startOpenSearch(t)
-	h := takeOver(t, o.table(t, o.URL, `present: {prefix: "", columns: {stops: json, kg: bigint}}`), "only")
-	must(t, h.apply(10, put(10, "a", `{"stops":{"city":"Reno"},"kg":1}`), put(10, "b", `{"kg":2}`)))
-	if o.expectCounts(t, "present", map[string]int{"_exists_:kg": 2}); !t.Failed() {
-		o.expectCounts(t, "present", map[string]int{"_exists_:stops": 1})
-	}
-}
-
 func requiresWords(t *testing.T, o openSearchSystem) {
 	for name, want := range map[string]string{"requires_new": "words in documents", o.createAsBefore(t, "requires_old"): ""} {
 		for _, owner := range []string{"first", "second"} {
@@ -192,28 +178,4 @@ func usersDefaultFields(t *testing.T, o openSearchSystem) {
 		"mappings":{"properties":{"value":{"properties":{"origin":{"type":"text"}}}}}}}`), nil))
 	must(t, takeOver(t, o.destination(t, "by_origin"), "only").apply(10, put(10, "a", `{"origin":"Fresno","to":"Reno"}`)))
 	o.expectCounts(t, "by_origin", map[string]int{"Fresno": 1, "Reno": 0})
-}
-
-func TestOpenSearchSearchesTwoIndexesByAFieldOfOne(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A search of several OpenSearch indexes leaves out each one that lacks a field which it names", "finds 1 of 2 rows") {
-		return
-	}
-	o := startOpenSearch(t)
-	o.declare(t, "invoices", `"status":{"type":"text"}`)
-	must(t, takeOver(t, o.destination(t, "invoices"), "only").apply(10, put(10, "a", `{"origin":"Fresno","status":"open"}`)))
-	must(t, takeOver(t, o.destination(t, "loads"), "only").apply(10, put(10, "b", `{"origin":"Fresno"}`)))
-	must(t, o.call("POST", "/_refresh", nil, nil))
-	query := "?q=" + url.QueryEscape("Fresno AND NOT status:void")
-	if o.call("GET", "/loads,invoices/_search"+query+"&allow_partial_search_results=false", nil, nil) == nil {
-		t.Fatal("the parameter that the guide advises does not make the search fail")
-	}
-	var found struct{ Count int }
-	if err := o.call("GET", "/loads,invoices/_count"+query, nil, &found); err == nil && found.Count != 2 {
-		must(t, o.call("PUT", "/_cluster/settings", []byte(`{"persistent":{"search.default_allow_partial_results":false}}`), nil))
-		if o.call("GET", "/loads,invoices/_count"+query, nil, nil) == nil {
-			t.Fatal("the setting that the guide advises does not make the count fail")
-		}
-		t.Errorf("the search finds %d of 2 rows", found.Count)
-	}
 }

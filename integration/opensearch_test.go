@@ -292,6 +292,13 @@ func TestOpenSearch(t *testing.T) {
 		"TemplateGivesTypesToJustTheFieldsThatItDeclares":   declaredInATemplate,
 		"AnswerThatCannotChangeStopsTheSink":                lastingAnswers,
 		"BulksShrinkToALimitOnMemory":                       limitOnMemory,
+		"NoQueryPassesOverAFieldWithoutAType":               guardedFields,
+		"FieldsThatAllHaveTypesNeedNoGuard":                 needlessGuards,
+		"NestedObjectsHaveGuards":                           nestedGuards,
+		"GuardsLeaveRoomForColumns":                         crowdedGuards,
+		"ExistsOfAJSONColumnFails":                          guardedColumns,
+		"UnindexedFieldHasNoWords":                          unindexedFields,
+		"SearchOfTwoIndexesLeavesNeitherOut":                twoIndexes,
 		"WidestTableLoads":                                  widestTable,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })

@@ -5,14 +5,15 @@ So in a new index `value` is stored and not indexed, `index.query.parse.allow_un
 
 ## Keeping `value.origin:Fresno`
 
-We wanted that search to work with no set-up, while a range on the same field fails. We reasoned about these, and ran none:
+We wanted that search to work with no set-up, while a range on the same field fails. We read every type of field in OpenSearch 2.19, and ran the first three rows.
 
 | Option | Why not |
 |---|---|
-| Text or a keyword for every field | A range compares spellings, in silence. No setting of an index turns ranges off |
-| `flat_object` | The same |
-| A keyword whose normalizer pads numerals | It finds no word within a string, and dates have several spellings |
-| A `completion` field for each path, which refuses ranges | It matches only whole inputs, so it would miss words and phrases in silence. It needs an alias for each path, and an index has at most 1,000 |
+| `text` or `match_only_text` for every field | `>9` missed `10` and found `Fresno`. Only a setting of the whole cluster turns such ranges off, and it takes prefixes and wildcards along |
+| `completion`, the one type for words that has no ranges | `Los` missed "Los Banos". With one input for each word, the phrase missed it instead, and `(Fresno Banos)` found nothing either way. None of that gave an error |
+| `wildcard` | It missed the same |
+| A keyword or `flat_object` | Their ranges compare spellings. A normalizer sees the bounds of a range and the text of a term alike, so it cannot refuse only one |
+| An alias for each path, to text while no value has had a digit, and after that to a field that fails | While a field has had only "unknown", `>9` finds those rows. And one odd value would end a search that had worked for years |
 | JSON's own kind as the type | A quoted amount is then text, and a field that changes its kind stops the sink |
 
 So that search needs a column or a line in a template, and `q=Fresno` needs nothing.
@@ -25,7 +26,7 @@ So that search needs a column or a line in a template, and `q=Fresno` needs noth
 | The search by words | The default field `*` | It counts as a field without a type, so every such search failed. The index lists its default fields |
 | The words | The sink lists a value's scalars in `@words` | `copy_to` needs a mapped field. We did not exclude the list from `_source`, since OpenSearch then writes the rest anew, numbers too. So a document has up to twice the bytes |
 | A template that maps `value` | The sink maps `value` only after it has created the index | It then sees what the template has said, with no right to read templates |
-| Dynamic templates | They apply only under an explicit `"dynamic": true`, and the sink's own, last, leave all else unindexed | Such a field is a disabled object, on which `exists` finds nothing and gives no error. So a template for all indexes must not turn this on by itself |
+| Dynamic templates | They apply only under an explicit `"dynamic": true`, and the sink's own, last, leave all else unindexed | Such a field is a disabled object with [a guard](opensearch-guards.md), and counts against the limit on fields. So a template for all indexes must not turn this on by itself |
 | JSON that OpenSearch cannot parse | It goes to `value_text` | A repeated name, a long number and deep nesting no longer stop the sink |
 | The mark of such an index | The field `@words` | Any `PUT` of `_meta` would remove a mark there. A field stays |
 

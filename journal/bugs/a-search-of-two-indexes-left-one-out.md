@@ -1,9 +1,11 @@
-# A search of two OpenSearch indexes leaves one out
+# A search of two indexes left one out
 
-A tester of the fixes searched loads and invoices for `origin:Fresno AND NOT status:void`. Only invoices had `status`, and the answer was a 200 with one of three rows.
+**Found by** a tester of the fixes.
 
-**Cause.** `allow_unmapped_fields: false` fails the shards of one index, and OpenSearch allows partial results by default.
+**Symptom.** `origin:Fresno AND NOT status:void` over two indexes, of which one had `status`, answered 200 with one of three rows.
 
-**It is open.** We reasoned about two fixes, and ran neither. To map every table's columns in every index would not cover a template's fields or another sink's indexes, and would fix the type of a name that a table may want later. To turn partial results off changes the whole cluster, which is not the sink's. The guide gives the user both ways.
+**Cause.** The query failed in the other index, and OpenSearch allows partial results by default.
 
-**Test.** `TestOpenSearchSearchesTwoIndexesByAFieldOfOne`, which is expected to fail.
+**Fix.** The sink [turns those off](../opensearch-guards.md#several-indexes), or stops if it may not. We had first only advised that in the guide.
+
+**Test.** `TestOpenSearch/SearchOfTwoIndexesLeavesNeitherOut`.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/rangefeed/rangefeed/client/ndjson"
+	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -24,8 +26,8 @@ const (
 	wordsField = "@words"
 	// wordsFeature is in the Requires of a partition with such an index. Searches would miss what a build wrote without that field.
 	wordsFeature = "words in documents"
-	// undeclaredTemplate begins the names of the dynamic templates that leave a field without a type.
-	undeclaredTemplate = ownTemplatePrefix + "undeclared_"
+	// untypedTemplate begins the names of the dynamic templates that leave a field without a type. Those of unguardedTemplate give it no guard.
+	untypedTemplate, unguardedTemplate = ownTemplatePrefix + "untyped_", ownTemplatePrefix + "undeclared_"
 
 	// OpenSearch's parser refuses a longer name or number, even where it indexes nothing.
 	maxFieldNameBytes, maxNumberBytes = 50_000, 1000
@@ -36,6 +38,10 @@ func unindexed() object { return object{"type": "object", "enabled": false} }
 
 // isDeclared reports whether an index was created under this rule. Nobody can take a field out of a mapping, as they could a mark in _meta.
 func (m mapping) isDeclared() bool { return m.Properties[wordsField] != nil }
+
+func anyDeclared(mappings map[string]mapping) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(mappings)), mapping.isDeclared)
+}
 
 // looksIntoValues reports whether OpenSearch may index fields of a value.
 func (m mapping) looksIntoValues() bool {
@@ -51,33 +57,73 @@ func (m mapping) wantsWords() bool {
 // closeMapping keeps OpenSearch from guessing types in a new index. That has been created without a
 // mapping of "value", so that this can see what the user's index template says of it.
 func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mapping) (mapping, error) {
-	if m.hasTemplate(undeclaredTemplate + "string") {
+	if m.hasGuards || m.hasTemplate(unguardedTemplate+"string") {
 		return m, nil
+	}
+	if err := m.checkNestedRules(t); err != nil {
+		return m, err
 	}
 	if err := d.setDefaultFields(ctx, t); err != nil {
 		return m, err
 	}
-	templates, fields := slices.Clone(m.Templates), object{}
+	templates, fields := slices.Clone(m.Templates), map[string]object{}
 	for i, path := range m.objectsWithRules() {
 		rule := object{"path_match": path, "match_mapping_type": "object", "mapping": object{"type": "object"}}
 		templates = append(templates, object{fmt.Sprint(ownTemplatePrefix, "open_", i): rule})
 	}
 	// These apply only in an object that the user has made dynamic. The user's come first, and so win.
-	for _, kind := range []string{"string", "date", "long", "double", "boolean", "object"} {
-		templates = append(templates, object{undeclaredTemplate + kind: object{"path_match": "value*", "match_mapping_type": kind, "mapping": unindexed()}})
+	for _, scope := range m.scopes() {
+		for _, kind := range kinds {
+			rule := object{"path_match": cmp.Or(scope, "value") + "*", "match_mapping_type": kind, "mapping": untyped(scope, "{name}")}
+			templates = append(templates, object{untypedTemplate + scope + kind: rule})
+		}
+		fields[scope+guardTarget] = targetField()
 	}
+	update := m.define(fields)
+	top := update["properties"].(map[string]object)
 	switch value, mapped := m.inValue["value"]; {
 	case !mapped && t.Value == tables.Text:
-		fields["value"] = textField()
+		top["value"] = textField()
 	case !mapped:
-		fields["value"] = object{"type": "object", "enabled": false, "dynamic": false}
+		top["value"] = untyped("", patternGuard)
+		top["value"]["dynamic"] = false
 	case value.isIndexedObject() && value.Dynamic == "" && m.Dynamic != "strict":
-		fields["value"] = object{"type": cmp.Or(value.Type, "object"), "dynamic": false}
+		closed := object{"type": cmp.Or(value.Type, "object"), "dynamic": false}
+		maps.Copy(closed, top["value"])
+		top["value"] = closed
 	}
-	if err := d.updateMapping(ctx, t, object{"dynamic_templates": templates, "properties": fields}); err != nil {
+	update["dynamic_templates"] = templates
+	if err := asUnguarded(t, d.updateMapping(ctx, t, update)); err != nil {
 		return m, fmt.Errorf("map the values of %s: %w", t.Index, err)
 	}
 	return d.readMapping(ctx, t)
+}
+
+// scopes returns the path of each nested object with a dot, inner ones first, and last "" for the document itself.
+func (m mapping) scopes() []string {
+	all := []string{""}
+	for path, f := range m.inValue {
+		if f.Type == "nested" {
+			all = append(all, path+".")
+		}
+	}
+	slices.Sort(all)
+	slices.Reverse(all)
+	return all
+}
+
+// checkNestedRules refuses a dynamic template that could make a nested object in "value". No guard can be prepared for a scope without a name.
+func (m mapping) checkNestedRules(t *tables.Table) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(m.inValue)), func(f field) bool { return f.Dynamic == "true" || strings.HasSuffix(f.Dynamic, "_templates") }) {
+		return nil
+	}
+	for name, rule := range m.rules() {
+		if settingOf(rule, "type") == "nested" {
+			return sink.Fatal(fmt.Errorf("the dynamic template %s makes nested objects, in which searches would pass over fields without a type; "+
+				"list those objects under the properties of value instead, delete the empty index %s%s, and start the sink again", name, t.Index, StorageSuffix))
+		}
+	}
+	return nil
 }
 
 // objectsWithRules returns patterns for the paths of all objects within which a dynamic template may match a field.
@@ -103,13 +149,13 @@ func (m mapping) objectsWithRules() (paths []string) {
 	return paths
 }
 
-// setDefaultFields chooses the fields for a search that names none, unless the user's template has.
+// setDefaultFields chooses the fields for a search that names none, and makes room for guards, unless the user's template has.
 func (d *Destination) setDefaultFields(ctx context.Context, t *tables.Table) error {
 	searched := []string{wordsField, "value_text", "key"} // The default, "*", would count as a field without a type.
 	if t.Value == tables.Text {
 		searched = append(searched, "value")
 	}
-	body, _ := json.Marshal(object{"index.query.default_field": searched})
+	body, _ := json.Marshal(object{"index.query.default_field": searched, fieldLimit: ampleFields})
 	if err := d.call(ctx, http.MethodPut, storage(t)+"/_settings?preserve_existing=true", body, nil); err != nil {
 		return fmt.Errorf("set the default fields of %s: %w", t.Index, err)
 	}
@@ -117,29 +163,74 @@ func (d *Destination) setDefaultFields(ctx context.Context, t *tables.Table) err
 }
 
 // appendContent appends the members that hold a value.
-func (m mapping) appendContent(dst []byte, format tables.Format, value []byte) []byte {
-	isJSON := m.isDeclared() && (format == tables.JSON || format == tables.Any && tables.IsJSON(value))
+func (m mapping) appendContent(dst []byte, t *tables.Table, value []byte) []byte {
+	isJSON := m.isDeclared() && (t.Value == tables.JSON || t.Value == tables.Any && tables.IsJSON(value))
 	if isJSON && !isParsable(value) {
 		dst = ndjson.AppendField(dst, "value_text", value)
 	} else {
-		dst = appendValue(dst, format, value)
+		dst = appendValue(dst, t.Value, value)
 	}
 	if isJSON && m.wantsWords() {
-		dst = appendWords(dst, value)
+		dst = m.appendWords(dst, t, value)
 	}
 	return dst
 }
 
-// appendWords appends a member that lists the strings, numbers and booleans of some valid JSON.
-func appendWords(dst, value []byte) []byte {
+// appendWords appends a member that lists the strings, numbers and booleans of some valid JSON, but for those that the user keeps from searches.
+func (m mapping) appendWords(dst []byte, t *tables.Table, value []byte) []byte {
 	dst = append(dst, `,"`+wordsField+`":[`...)
-	eachToken(value, func(token jsontext.Token, isName bool) {
-		if kind := token.Kind(); !isName && bytes.IndexByte([]byte(`"0tf`), byte(kind)) >= 0 {
-			dst, _ = jsontext.AppendQuote(dst, token.String()) // It fails only on bad UTF-8.
-			dst = append(dst, ',')
-		}
-	})
+	add := func(text string) {
+		dst, _ = jsontext.AppendQuote(dst, text) // It fails only on bad UTF-8.
+		dst = append(dst, ',')
+	}
+	if m.looksIntoValues() && isIndexedAsJSON(t.Value, value) {
+		eachScalar(t, value, func(path, text string, quoted bool) {
+			if !m.hides(path, kindOf(text, quoted)) {
+				add(text)
+			}
+		})
+	} else {
+		eachToken(value, func(token jsontext.Token, isName bool) {
+			if kind := token.Kind(); !isName && bytes.IndexByte([]byte(`"0tf`), byte(kind)) >= 0 {
+				add(token.String())
+			}
+		})
+	}
 	return append(bytes.TrimSuffix(dst, []byte(",")), ']')
+}
+
+// kindOf returns a scalar's match_mapping_type.
+func kindOf(text string, quoted bool) string {
+	switch {
+	case quoted:
+		return "string"
+	case isBoolean(text):
+		return "boolean"
+	case strings.ContainsAny(text, ".eE"):
+		return "double"
+	}
+	return "long"
+}
+
+// hides reports whether the user's template has turned off the indexing of a scalar, or of an object above it.
+func (m mapping) hides(scalar, kind string) bool {
+	for path := range pathsTo(scalar) {
+		switch f, mapped := m.inValue[path]; {
+		case mapped && !f.isObject():
+			return f.Index != nil && !*f.Index || f.Type == "binary"
+		case mapped && !f.isIndexedObject():
+			return m.hasGuards && !m.isOwn(path)
+		case m.wouldGuess(path):
+			rule := m.usersRule(path, "object")
+			if path == scalar {
+				rule = m.usersRule(path, kind)
+			}
+			if settingOf(rule, "index") == "false" || settingOf(rule, "enabled") == "false" || settingOf(rule, "type") == "binary" {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 var errUnparsable = fmt.Errorf("its value has a name twice in one object, a name of over %d bytes or a number of over %d, so OpenSearch cannot index the fields that your template declares",

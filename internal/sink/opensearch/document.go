@@ -138,7 +138,7 @@ func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte
 	dst = strconv.AppendUint(append(dst, `,"ts":"`...), uint64(c.TS), 10)
 	dst = strconv.AppendBool(append(dst, `","deleted":`...), c.Delete)
 	if !c.Delete {
-		dst = e.mappings[t.Name].appendContent(append(dst, ','), t.Value, c.Value)
+		dst = e.mappings[t.Name].appendContent(append(dst, ','), t, c.Value)
 	}
 	for i, column := range t.Columns {
 		switch cell := e.row[i]; {

@@ -47,8 +47,15 @@ var (
 	isBlock = regexp.MustCompile(`block_exception|FORBIDDEN/|index_closed_exception`).Match
 	// isMalformed recognises each 400 that the same request would always get. The answer names the path or the setting.
 	isMalformed = regexp.MustCompile(`no handler found|max_result_window|too_long_(http_line|http_header|frame)_exception|plain HTTP request|HTTP request to an HTTPS`).Match
+	namesLimit  = regexp.MustCompile(`Limit of |longer than the limit|is too long`).Match
 	namesMemory = regexp.MustCompile(`circuit_breaking_exception|_operation_bytes`).Match
 )
+
+// namesMappingLimit recognises the refusal of a mapping that is too large.
+func namesMappingLimit(err error) bool {
+	answer, ok := errors.AsType[*statusError](err)
+	return ok && answer.status == http.StatusBadRequest && namesLimit(answer.body)
+}
 
 // isShortOfMemory recognises each 429 that a large bulk can get even from an idle cluster.
 func isShortOfMemory(err error) bool {

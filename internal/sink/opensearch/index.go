@@ -27,8 +27,8 @@ const (
 
 	// An index may have 1,000 fields by default, and a text column takes up to four: itself, its source in the value, and the keyword of each.
 	// So a table with over manyColumns gets room for the most columns that a file may have, unless the user has set that limit.
-	manyColumns  = 100
-	wideSettings = `{"index.mapping.total_fields.limit":3000}`
+	manyColumns             = 100
+	fieldLimit, ampleFields = "index.mapping.total_fields.limit", 3000
 )
 
 type object = map[string]any
@@ -266,7 +266,7 @@ func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, mapped ta
 		return nil
 	}
 	if len(t.Columns) > manyColumns {
-		if err := d.call(ctx, http.MethodPut, storage(t)+"/_settings?preserve_existing=true", []byte(wideSettings), nil); err != nil {
+		if err := d.call(ctx, http.MethodPut, storage(t)+"/_settings?preserve_existing=true", fmt.Appendf(nil, `{%q:%d}`, fieldLimit, ampleFields), nil); err != nil {
 			return fmt.Errorf("make room for the %d columns of %s: %w", len(t.Columns), t.Index, err)
 		}
 	}
@@ -275,7 +275,9 @@ func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, mapped ta
 		fields[t.Columns[i].Name] = fieldMapping(t.Columns[i].Type)
 	}
 	err := d.updateMapping(ctx, t, object{"properties": fields})
-	if status(err) == http.StatusBadRequest {
+	if namesMappingLimit(err) {
+		return sink.Fatal(fmt.Errorf("map the new columns of %s; raise its %s: %w", t.Index, fieldLimit, err))
+	} else if status(err) == http.StatusBadRequest {
 		return sink.Fatal(fmt.Errorf("map the new columns of %s; a field cannot change its type, so give the column a new name: %w", t.Index, err))
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"net/http"
 	"regexp"
@@ -82,6 +83,8 @@ type mapping struct {
 	inValue map[string]field
 	// hasNarrow says that a marked field is a long or a float, as earlier releases let OpenSearch make them.
 	hasNarrow bool
+	// hasGuards says that the sink's dynamic templates make guards. isFull says that there is no room for those of more fields.
+	hasGuards, isFull bool
 }
 
 // A field is a part of a mapping.
@@ -89,6 +92,7 @@ type field struct {
 	Type       string
 	Meta       map[string]string
 	Enabled    *bool
+	Index      *bool
 	Dynamic    string
 	Properties map[string]json.RawMessage
 
@@ -100,9 +104,11 @@ func (f field) isMarked() bool { return f.Meta["rangefeed"] == exactMark["rangef
 
 func (f field) isNarrow() bool { return f.Type == "long" || f.Type == "float" }
 
+func (f field) isObject() bool { return f.Type == "" || f.Type == "object" || f.Type == "nested" }
+
 // isIndexedObject reports whether OpenSearch looks at the fields inside this one.
 func (f field) isIndexedObject() bool {
-	return slices.Contains([]string{"", "object", "nested"}, f.Type) && (f.Enabled == nil || *f.Enabled)
+	return f.isObject() && (f.Enabled == nil || *f.Enabled)
 }
 
 func (d *Destination) readMapping(ctx context.Context, t *tables.Table) (mapping, error) {
@@ -111,7 +117,7 @@ func (d *Destination) readMapping(ctx context.Context, t *tables.Table) (mapping
 		return mapping{}, err
 	}
 	m := indexes[t.Index+StorageSuffix].Mappings
-	m.inValue = map[string]field{}
+	m.inValue, m.hasGuards = map[string]field{}, m.hasTemplate(untypedTemplate+"string")
 	if m.Properties["value"] == nil {
 		return m, nil
 	}
@@ -131,15 +137,38 @@ func (m *mapping) add(path string, definition json.RawMessage) error {
 	return err
 }
 
+// note adds a field that is about to be mapped.
+func (m *mapping) note(path string, definition object) {
+	text, _ := json.Marshal(definition)
+	_ = m.add(path, text) // It is the sink's own.
+}
+
+// pathsTo yields the path of each object above a field, and then the field's.
+func pathsTo(path string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i := range len(path) {
+			if path[i] == '.' && !yield(path[:i]) {
+				return
+			}
+		}
+		yield(path)
+	}
+}
+
+func lastName(path string) string { return path[strings.LastIndexByte(path, '.')+1:] }
+
 func (m mapping) hasTemplate(name string) bool {
 	return slices.ContainsFunc(m.Templates, func(template object) bool { return template[name] != nil })
 }
 
 // wouldGuess reports whether a path has no field yet, and OpenSearch would make one for it.
 func (m mapping) wouldGuess(path string) bool {
-	if _, mapped := m.inValue[path]; mapped {
-		return false
-	}
+	_, mapped := m.inValue[path]
+	return !mapped && m.isIndexedObject() && m.dynamicAt(path) == "true"
+}
+
+// dynamicAt returns what OpenSearch does with a path that has no field.
+func (m mapping) dynamicAt(path string) string {
 	dynamic := cmp.Or(m.Dynamic, "true") // The innermost setting counts.
 	for i := range path {
 		if path[i] != '.' {
@@ -147,11 +176,11 @@ func (m mapping) wouldGuess(path string) bool {
 		}
 		parent := m.inValue[path[:i]]
 		if !parent.isIndexedObject() {
-			return false
+			return "false"
 		}
 		dynamic = cmp.Or(parent.Dynamic, dynamic)
 	}
-	return m.isIndexedObject() && dynamic == "true"
+	return dynamic
 }
 
 // define returns an update of the mapping that gives these paths their definitions.
@@ -168,15 +197,25 @@ func (m mapping) define(definitions map[string]object) object {
 			case fields[name] != nil:
 			case i == len(names)-1:
 				fields[name] = definition
-			case m.inValue[strings.Join(names[:i+1], ".")].Type == "nested":
-				fields[name] = object{"type": "nested"}
 			default:
-				fields[name] = object{}
+				fields[name] = m.inValue[strings.Join(names[:i+1], ".")].restated()
 			}
 			parent = fields[name]
 		}
 	}
 	return update
+}
+
+// restated returns what an update must repeat of an object to which it adds fields.
+func (f field) restated() object {
+	same := object{}
+	if f.Type == "nested" {
+		same["type"] = f.Type
+	}
+	if f.Enabled != nil {
+		same["enabled"] = *f.Enabled
+	}
+	return same
 }
 
 func (d *Destination) updateMapping(ctx context.Context, t *tables.Table, update object) error {

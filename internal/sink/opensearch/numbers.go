@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +23,11 @@ const maxExactInteger = 1 << 53
 
 // eachScalar visits the numbers, strings and booleans of a value that OpenSearch would index as JSON, with their fields' paths.
 func eachScalar(t *tables.Table, value []byte, visit func(path, text string, quoted bool)) {
+	eachScalarWithin(math.MaxInt, t, value, visit)
+}
+
+// eachScalarWithin adds no further name to a path that is longer than some limit.
+func eachScalarWithin(maxPathBytes int, t *tables.Table, value []byte, visit func(path, text string, quoted bool)) {
 	if !isIndexedAsJSON(t.Value, value) || isTooDeep(value) {
 		return
 	}
@@ -34,8 +40,9 @@ func eachScalar(t *tables.Table, value []byte, visit func(path, text string, quo
 			for d.PeekKind() != '}' && d.PeekKind() != ']' {
 				inner := path
 				if kind == '{' {
-					name, _ := d.ReadToken()
-					inner += "." + name.String()
+					if name, _ := d.ReadToken(); len(path) <= maxPathBytes {
+						inner += "." + name.String()
+					}
 				}
 				walk(inner)
 			}

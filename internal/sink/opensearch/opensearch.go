@@ -46,6 +46,8 @@ type Config struct {
 	URL string // With the user and password, if any.
 	// Secure gives the transport its TLS settings. Nil trusts the system's authorities.
 	Secure func(*http.Transport) http.RoundTripper
+	// KeepClusterSettings leaves it to the user to turn off partial results.
+	KeepClusterSettings bool
 
 	Tables *tables.Set
 }
@@ -62,6 +64,8 @@ type Destination struct {
 	fenced sync.Map // The last timeline in which each other partition was fenced.
 	// opened says that a connection has been made, and so the URL is right. A proxy may answer with 404 while OpenSearch restarts.
 	opened atomic.Bool
+
+	keepsClusterSettings bool
 }
 
 // New checks cfg. It does not connect.
@@ -81,7 +85,7 @@ func New(cfg Config) (*Destination, error) {
 	}
 	return &Destination{
 		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: strings.ToLower(rand.Text()[:12]),
-		place: u.Host + strings.TrimSuffix(u.Path, "/"),
+		place: u.Host + strings.TrimSuffix(u.Path, "/"), keepsClusterSettings: cfg.KeepClusterSettings,
 	}, nil
 }
 
@@ -147,11 +151,19 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		if err == nil {
 			mappings[t.Name], err = d.mapValues(ctx, t, state)
 		}
+		if err == nil {
+			err = d.guardColumns(ctx, t, mappings[t.Name])
+		}
 		if err != nil {
 			return nil, sink.Progress{}, err
 		}
 		if indexes[t.Name] = state; lost {
 			p = p.Anew(t.Name)
+		}
+	}
+	if anyDeclared(mappings) && !d.keepsClusterSettings {
+		if err := d.forbidPartialResults(ctx); err != nil {
+			return nil, sink.Progress{}, err
 		}
 	}
 	if was := stored.index(at.home); was.identity != "" && !indexes[at.home.Name].continues(was) {

@@ -115,6 +115,9 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 }
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
+	if err := w.guardValues(ctx, changes); err != nil {
+		return err
+	}
 	first := 0
 	for i, c := range changes {
 		fields := w.newFields(c)
@@ -469,11 +472,8 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 func (w *writer) storeProgress(ctx context.Context, p sink.Progress) (err error) {
 	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Markers: map[string][]shardMarker{}, Rewriting: w.rewriting}
 	record.NumbersChecked = w.numbersChecked
-	for _, m := range w.encoder.mappings {
-		if m.isDeclared() {
-			record.Requires = append(slices.Clone(p.Requires), wordsFeature)
-			break
-		}
+	if anyDeclared(w.encoder.mappings) {
+		record.Requires = append(slices.Clone(p.Requires), wordsFeature)
 	}
 	for _, t := range w.d.set.Tables {
 		state, err := w.d.identify(ctx, t)

@@ -1,0 +1,203 @@
+//go:build integration
+
+package integration
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// These are stories of TestOpenSearch, about queries that reach a field without naming it.
+
+// expectFailures checks that each query fails in the index's shards.
+func (o openSearchSystem) expectFailures(t *testing.T, alias string, queries ...string) {
+	t.Helper()
+	must(t, o.call("POST", "/"+alias+"/_refresh", nil, nil))
+	for _, query := range queries {
+		err := o.call("POST", "/"+alias+"/_search", []byte(`{"query":`+query+`}`), nil)
+		if err == nil {
+			t.Errorf("%s succeeds in %s", query, alias)
+		} else if !strings.Contains(err.Error(), "query_shard_exception") {
+			t.Error(err)
+		}
+	}
+}
+
+func existenceOf(fields ...string) (queries []string) {
+	for _, field := range fields {
+		for _, query := range []string{`{"exists":{"field":"%s"}}`, `{"query_string":{"query":"NOT _exists_:%s"}}`, `{"query_string":{"query":"%s:*"}}`} {
+			queries = append(queries, fmt.Sprintf(query, field))
+		}
+	}
+	return queries
+}
+
+func searchesOf(patterns ...string) (queries []string) {
+	for _, pattern := range patterns {
+		for _, kind := range []string{"best_fields", "cross_fields", "phrase", "phrase_prefix", "bool_prefix"} {
+			queries = append(queries, fmt.Sprintf(`{"multi_match":{"query":"Fresno","type":%q,"fields":[%q]}}`, kind, pattern))
+		}
+		for _, text := range []string{"Fresno", "Fres*", "[1 TO 2]"} {
+			queries = append(queries, fmt.Sprintf(`{"simple_query_string":{"query":%q,"fields":[%q]}}`, text, pattern),
+				fmt.Sprintf(`{"query_string":{"query":%q}}`, strings.ReplaceAll(pattern, "*", `\*`)+":"+text))
+		}
+	}
+	return queries
+}
+
+func (o openSearchSystem) putTemplate(t *testing.T, name, template string) {
+	must(t, o.call("PUT", "/_index_template/"+name, []byte(`{"index_patterns":["`+name+`-storage"],"template":{`+template+`}}`), nil))
+}
+
+func guardedFields(t *testing.T, o openSearchSystem) {
+	for name, mappings := range map[string]string{
+		"guarded_plain":    ``,
+		"guarded_off":      `"properties":{"value":{"type":"object","enabled":false}}`,
+		"guarded_declared": `"properties":{"value":{"properties":{"kg":{"type":"text"},"to":{"properties":{"zip":{"type":"text"}}}}}}`,
+		"guarded_dynamic":  `"properties":{"value":{"type":"object","dynamic":true}},"dynamic_templates":[{"a":{"path_match":"value.kg","mapping":{"type":"text"}}}]`,
+		"guarded_open":     `"properties":{"value":{"type":"object","dynamic":true}},"dynamic_templates":[{"a":{"match_mapping_type":"long","mapping":{"type":"text"}}}]`,
+	} {
+		o.putTemplate(t, name, `"mappings":{`+mappings+`}`)
+		must(t, takeOver(t, o.destination(t, name), "first").apply(10, put(10, "a", `{"kg":1,"first_name":"Fresno","to":{"city":"Fresno"}}`)))
+		h := takeOver(t, o.destination(t, name), "second")
+		must(t, h.apply(20, put(20, "b", `{"kg":2,"stops":[{"town":"Fresno"}],"via.road":"Fresno"}`)), h.apply(30, put(30, "c", `{"by":{"by":{"by":"Fresno"}},"_id":"x"}`)))
+		o.expectFailures(t, name, existenceOf("value", "value.first_name", "value.to", "value.to.city", "value.stops", "value.via", "value.by.by.by", "value._id")...)
+		o.expectFailures(t, name, searchesOf("value.*", "value.to.*", "value.fir*", "*_name", "value.*.city", "*.town", "value.via.r*", "value.by.by.*")...)
+		o.expectCounts(t, name, map[string]int{"*:*": 3})
+		var found struct {
+			Hits struct {
+				Hits []struct{ Fields map[string]any }
+			}
+		}
+		must(t, o.call("POST", "/"+name+"/_search", []byte(`{"query":{"multi_match":{"query":"a","fields":["*"]}},"fields":["*"],"stored_fields":["*"],"highlight":{"fields":{"*":{}}}}`), &found))
+		if hits := found.Hits.Hits; len(hits) != 1 || strings.Contains(fmt.Sprint(hits), "@un") {
+			t.Errorf("a search for all fields of %s gives %v", name, hits)
+		}
+	}
+}
+
+func needlessGuards(t *testing.T, o openSearchSystem) {
+	o.declare(t, "all_typed", `"origin":{"type":"text"},"to":{"properties":{"city":{"type":"text"}}}`)
+	h := takeOver(t, o.destination(t, "all_typed"), "only")
+	must(t, h.apply(10, put(10, "a", `{"origin":"Fresno"}`), put(10, "b", `{"to":{"city":"Fresno"},"note":null}`)))
+	o.expectCounts(t, "all_typed", map[string]int{`value.\*:Fres*`: 2, "_exists_:value": 2})
+	must(t, h.apply(20, put(20, "c", `{"note":"Fresno"}`)))
+	o.expectFailures(t, "all_typed", searchesOf("value.*")...)
+	o.expectCounts(t, "all_typed", map[string]int{`value.to.\*:Fresno`: 1, "_exists_:value.to": 1, "Fresno": 3})
+}
+
+func nestedGuards(t *testing.T, o openSearchSystem) {
+	const rule = `{"a":{"match_mapping_type":"long","mapping":{"type":"long"}}}`
+	o.putTemplate(t, "nested_true", `"mappings":{"properties":{"value":{"type":"object","dynamic":true}},"dynamic_templates":[{"a":{"match":"stops","mapping":{"type":"nested"}}}]}`)
+	refusesToOpen(t, o.destination(t, "nested_true"), "delete the empty index nested_true-storage")
+	must(t, o.call("DELETE", "/nested_true-storage", nil, nil))
+	for _, dynamic := range []string{"true", "false"} {
+		name := "nested_" + dynamic
+		o.putTemplate(t, name, `"mappings":{"dynamic_templates":[`+rule+`],"properties":{"value":{"dynamic":`+dynamic+`,"properties":{"stops":{"type":"nested"}}}}}`)
+		must(t, takeOver(t, o.destination(t, name), "only").apply(10, put(10, "a", `{"stops":[{"city":"Fresno"}],"to":"Reno"}`)))
+		for _, query := range append(existenceOf("value.stops.city"), searchesOf("value.stops.*")...) {
+			o.expectFailures(t, name, `{"nested":{"path":"value.stops","query":`+query+`}}`)
+		}
+		o.expectCounts(t, name, map[string]int{"Fresno AND Reno": 1})
+	}
+}
+
+// manyNames returns an object with the fields f0, f1 and so on.
+func manyNames(count int) string {
+	var fields []string
+	for i := range count {
+		fields = append(fields, fmt.Sprintf(`"f%d":"Fresno"`, i))
+	}
+	return "{" + strings.Join(fields, ",") + "}"
+}
+
+func crowdedGuards(t *testing.T, o openSearchSystem) {
+	for name, limit := range map[string]string{"crowded": `"index.mapping.total_fields.limit":60`, "shallow": `"index.mapping.depth.limit":3`} {
+		o.putTemplate(t, name, `"settings":{`+limit+`},"mappings":{"properties":{"value":{"properties":{"to":{"properties":{"zip":{"type":"text"}}}}}}}`)
+		h := takeOver(t, o.destination(t, name), "only")
+		must(t, h.apply(10, put(10, "a", manyNames(100))), h.apply(20, put(20, "b", `{"to":{"city":"Fresno"}}`)))
+		o.expectFailures(t, name, append(existenceOf("value.f99", "value.to"), searchesOf("value.*", "value.to.*")...)...)
+		o.expectCounts(t, name, map[string]int{"Fresno": 2})
+		must(t, o.call("PUT", "/"+name+"/_mapping", []byte(`{"properties":`+strings.ReplaceAll(manyNames(20), `"Fresno"`, `{"type":"long"}`)+`}`), nil))
+	}
+}
+
+func TestOpenSearchRefusesAPatternOfAFieldAmongVeryMany(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "In OpenSearch, a narrow pattern of fields can pass over one that the mapping does not name", `["value.f999*"]}} succeeds`) {
+		return
+	}
+	o := startOpenSearch(t)
+	must(t, takeOver(t, o.destination(t, "many"), "only").apply(10, put(10, "a", manyNames(1000))))
+	o.expectFailures(t, "many", append(searchesOf("value.*", "value.f299*"), searchesOf("value.f999*")[0])...)
+}
+
+func guardedColumns(t *testing.T, o openSearchSystem) {
+	for _, name := range []string{"present_new", o.createAsBefore(t, "present_old")} {
+		h := takeOver(t, o.table(t, o.URL, name+`: {prefix: "", columns: {stops: json, kg: bigint}}`), "only")
+		must(t, h.apply(10, put(10, "a", `{"stops":{"city":"Fresno"},"kg":1}`), put(10, "b", `{"kg":2}`)))
+		o.expectCounts(t, name, map[string]int{"_exists_:kg": 2, "Fresno": 1, "Fres*": 1, `"Fresno Reno"`: 0, "*": 2})
+		o.expectFailures(t, name, append(existenceOf("stops"), searchesOf("stops.*")[0])...)
+	}
+}
+
+func unindexedFields(t *testing.T, o openSearchSystem) {
+	const card, vault = `{"type":"keyword","index":false,"doc_values":false}`, `{"type":"object","enabled":false}`
+	for name, mappings := range map[string]string{
+		"hidden_fields": `"properties":{"value":{"properties":{"pay":{"properties":{"card":` + card + `}},"vault":` + vault + `}}}`,
+		"hidden_rules": `"properties":{"value":{"type":"object","dynamic":true}},
+			"dynamic_templates":[{"a":{"path_match":"value.pay.card","mapping":` + card + `}},{"b":{"path_match":"value.vault","mapping":` + vault + `}}]`,
+	} {
+		o.putTemplate(t, name, `"mappings":{`+mappings+`}`)
+		for _, owner := range []string{"first", "second"} { // The second finds the fields in the mapping.
+			must(t, takeOver(t, o.destination(t, name), owner).apply(10,
+				put(10, owner+"1", `{"to":"Fresno","pay":[{"card":"4111","bank":"Wells"}],"vault":{"pin":"secret"}}`), put(10, owner+"2", `{"to":"Fresno","pay.card":4111,"vault":"secret"}`)))
+		}
+		o.expectCounts(t, name, map[string]int{"Fresno": 4, "Wells": 2, "4111": 0, "secret": 0})
+	}
+}
+
+func twoIndexes(t *testing.T, o openSearchSystem) {
+	choose := func(choice string) {
+		must(t, o.call("PUT", "/_cluster/settings", []byte(`{"persistent":{"search.default_allow_partial_results":`+choice+`}}`), nil))
+	}
+	const both, query = "two_loads,two_invoices", "Fresno AND NOT value.status:void"
+	choose("true")
+	o.declare(t, "two_invoices", `"status":{"type":"text"}`)
+	must(t, takeOver(t, o.destination(t, "two_invoices"), "only").apply(10, put(10, "a", `{"origin":"Fresno","status":"open"}`)))
+	must(t, takeOver(t, o.destination(t, "two_loads"), "first").apply(10, put(10, "b", `{"origin":"Fresno"}`)))
+	o.expectCounts(t, both, map[string]int{query: 1}) // The operator has asked for that.
+
+	choose("null")
+	target, err := url.Parse(o.URL)
+	must(t, err)
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(target))
+	routes.HandleFunc("/_cluster/settings", func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no permissions", http.StatusForbidden) })
+	limited := httptest.NewServer(routes)
+	defer limited.Close()
+	cfg := opensearch.Config{URL: limited.URL, Tables: tables.Default("two_loads")}
+	d, err := opensearch.New(cfg)
+	must(t, err)
+	refusesToOpen(t, d, "--keep-cluster-settings")
+	cfg.KeepClusterSettings = true
+	d, err = opensearch.New(cfg)
+	must(t, err)
+	takeOver(t, d, "second")
+
+	takeOver(t, o.destination(t, "two_loads"), "third")
+	o.expectFailures(t, both, `{"query_string":{"query":"`+query+`"}}`)
+	if o.call("GET", "/"+both+"/_count?q="+url.QueryEscape(query), nil, nil) == nil {
+		t.Error("a count leaves an index out")
+	}
+	o.expectCounts(t, both, map[string]int{"Fresno": 2})
+}

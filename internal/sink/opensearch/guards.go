@@ -1,0 +1,234 @@
+package opensearch
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// OpenSearch expands a pattern of fields, and "exists" of an object, over the mapping alone, and so would pass over what has no type.
+// A guard is a pair of empty fields that stand in for it there, and make those queries fail. See journal/opensearch-guards.md.
+
+const (
+	// patternGuard is a field that refuses every search. The guard of a scalar has the scalar's own name instead, which patterns may end in.
+	patternGuard = "@untyped"
+	// existsGuard is an alias of the phrases of guardTarget, since OpenSearch refuses to say whether those exist.
+	existsGuard, guardTarget = "@unknown", "@nothing"
+
+	maxGuardedDepth, maxGuardedBytes = 16, 255
+	// guardShare is the part of an index's limit on fields that "value" may fill before it gets no more guards for single fields.
+	guardShare = 3
+)
+
+// ownMark is on the guard of an object that the sink has turned off, and not the user.
+var ownMark = map[string]string{"rangefeed": "untyped"}
+
+// guardFields returns the fields of a guard. An alias cannot leave a nested object, so each such scope has a target of its own.
+func guardFields(scope, name string, own bool) map[string]object {
+	refusing := object{"type": "keyword", "index": false, "doc_values": false}
+	if own {
+		refusing["meta"] = ownMark
+	}
+	return map[string]object{name: refusing, existsGuard: {"type": "alias", "path": scope + guardTarget + "._index_phrase"}}
+}
+
+func targetField() object { return object{"type": "text", "index_phrases": true} }
+
+// untyped is unindexed, with a guard.
+func untyped(scope, guardName string) object {
+	definition := unindexed()
+	definition["properties"] = guardFields(scope, guardName, true)
+	return definition
+}
+
+// guardColumns gives each json column its guard. An index of an earlier release may have no room for them, and goes on as it was.
+func (d *Destination) guardColumns(ctx context.Context, t *tables.Table, m mapping) error {
+	fields := object{}
+	for _, c := range t.Columns {
+		if c.Type.Kind == tables.JSONKind && !bytes.Contains(m.Properties[c.Name], []byte(existsGuard)) {
+			fields[c.Name], fields[guardTarget] = untyped("", patternGuard), targetField()
+		}
+	}
+	if len(fields) == 0 {
+		return nil
+	}
+	err := d.updateMapping(ctx, t, object{"properties": fields})
+	if status(err) == http.StatusBadRequest && !m.isDeclared() {
+		return nil
+	}
+	return asUnguarded(t, err)
+}
+
+func asUnguarded(t *tables.Table, err error) error {
+	if !namesMappingLimit(err) {
+		return err
+	}
+	return sink.Fatal(fmt.Errorf("the index %s%s has no room to note its fields without a type, which searches would pass over; raise its %s, or the limit that this names: %w", t.Index, StorageSuffix, fieldLimit, err))
+}
+
+// guardValues gives the fields of some changes their guards, before any search can find those documents.
+func (w *writer) guardValues(ctx context.Context, changes []client.Change) error {
+	var unguarded map[*tables.Table][]string
+	for _, c := range changes {
+		t := w.d.set.Lookup(c.Key)
+		m := w.encoder.mappings[t.Name]
+		if !m.hasGuards || !t.Owns(c.Key) {
+			continue
+		}
+		eachScalarWithin(maxGuardedBytes, t, c.Value, func(path, _ string, _ bool) {
+			if m.nextGuard(path) == nil {
+				return
+			}
+			if unguarded == nil {
+				unguarded = map[*tables.Table][]string{}
+			}
+			unguarded[t] = append(unguarded[t], path)
+		})
+	}
+	for t, paths := range unguarded {
+		m, err := w.d.addGuards(ctx, t, paths)
+		if err != nil {
+			return err
+		}
+		w.encoder.mappings[t.Name] = m
+	}
+	return nil
+}
+
+// addGuards returns the mapping once it has all the guards that it can take for these scalars.
+// OpenSearch may refuse them once because another partition was quicker. If it does so again, that is for a limit.
+func (d *Destination) addGuards(ctx context.Context, t *tables.Table, paths []string) (mapping, error) {
+	limit, err := d.readFieldLimit(ctx, t)
+	if err != nil {
+		return mapping{}, err
+	}
+	var refusal error
+	for _, room := range []int{limit / guardShare, limit / guardShare, 0} {
+		m, err := d.readMapping(ctx, t)
+		if err != nil {
+			return m, err
+		}
+		guards := m.planGuards(paths, room)
+		if len(guards) == 0 {
+			return m, nil
+		}
+		if refusal = d.updateMapping(ctx, t, m.define(guards)); status(refusal) != http.StatusBadRequest {
+			return m, refusal
+		}
+	}
+	return mapping{}, asUnguarded(t, refusal)
+}
+
+// planGuards adds guards for some scalars to m, and returns the definitions of their fields.
+func (m *mapping) planGuards(paths []string, room int) map[string]object {
+	all := map[string]object{}
+	for _, path := range paths {
+		for {
+			m.isFull = len(m.inValue) >= room
+			next := m.nextGuard(path)
+			if next == nil {
+				break
+			}
+			for path, definition := range next {
+				m.note(path, definition)
+			}
+			maps.Copy(all, next)
+		}
+	}
+	maps.DeleteFunc(all, func(path string, _ object) bool { return m.inValue[path].isObject() }) // Their fields bring them along.
+	return all
+}
+
+// nextGuard returns the next fields that the mapping needs for a scalar, by their paths, or nil if it needs none.
+func (m mapping) nextGuard(scalar string) map[string]object {
+	var scope, parent string
+	var off bool
+	for path := range pathsTo(scalar) {
+		f, mapped := m.inValue[path]
+		switch {
+		case mapped && !f.isObject():
+			return nil
+		case mapped:
+			if parent, off = path, off || !f.isIndexedObject(); f.Type == "nested" {
+				scope = path + "."
+			}
+			continue
+		case !off && m.dynamicAt(path) != "false" && (!m.wouldGuess(path) || m.isFull || !canGuard(path) || m.hasRuleFor(path)):
+			return nil // OpenSearch gives it a type or a guard by a dynamic template, or refuses it.
+		case m.isFull || !canGuard(path):
+			return m.guardOf(parent, scope, false)
+		}
+		next := within(path, guardFields(scope, guardName(path, path == scalar), true))
+		next[path] = unindexed()
+		return withTarget(scope, next)
+	}
+	if !off {
+		return nil // OpenSearch refuses a scalar in the place of an object.
+	}
+	return m.guardOf(scalar, scope, !m.isFull)
+}
+
+// guardOf is nextGuard for an object that the mapping has.
+func (m mapping) guardOf(path, scope string, asScalar bool) map[string]object {
+	name, proof := guardName(path, asScalar), existsGuard
+	if asScalar {
+		proof = name
+	}
+	if _, has := m.inValue[path+"."+proof]; has {
+		return nil
+	}
+	return withTarget(scope, within(path, guardFields(scope, name, m.isOwn(path))))
+}
+
+func withTarget(scope string, fields map[string]object) map[string]object {
+	if scope != "" {
+		fields[scope+guardTarget] = targetField()
+	}
+	return fields
+}
+
+// isOwn reports whether the sink has made an object.
+func (m mapping) isOwn(path string) bool {
+	return maps.Equal(m.inValue[path+"."+patternGuard].Meta, ownMark) || maps.Equal(m.inValue[path+"."+lastName(path)].Meta, ownMark)
+}
+
+func guardName(path string, asScalar bool) string {
+	if asScalar {
+		return lastName(path)
+	}
+	return patternGuard
+}
+
+func within(path string, fields map[string]object) map[string]object {
+	byPath := map[string]object{}
+	for name, definition := range fields {
+		byPath[path+"."+name] = definition
+	}
+	return byPath
+}
+
+// canGuard reports whether a mapping can have a path, given that it has the parent.
+func canGuard(path string) bool {
+	name := lastName(path)
+	return strings.TrimSpace(name) != "" && len(path) <= maxGuardedBytes && strings.Count(path, ".") < maxGuardedDepth &&
+		!strings.ContainsFunc(name, unicode.IsControl) && name != patternGuard && name != existsGuard && name != guardTarget
+}
+
+func (d *Destination) readFieldLimit(ctx context.Context, t *tables.Table) (int, error) {
+	var indexes map[string]struct{ Settings, Defaults map[string]string }
+	if err := d.call(ctx, http.MethodGet, storage(t)+"/_settings/"+fieldLimit+"?flat_settings=true&include_defaults=true", nil, &indexes); err != nil {
+		return 0, err
+	}
+	index := indexes[t.Index+StorageSuffix]
+	return strconv.Atoi(cmp.Or(index.Settings[fieldLimit], index.Defaults[fieldLimit]))
+}
