@@ -92,7 +92,7 @@ func needlessGuards(t *testing.T, o openSearchSystem) {
 	o.expectCounts(t, "all_typed", map[string]int{`value.\*:Fres*`: 2, "_exists_:value": 2})
 	must(t, h.apply(20, put(20, "c", `{"note":"Fresno"}`)))
 	o.expectFailures(t, "all_typed", searchesOf("value.*")...)
-	o.expectCounts(t, "all_typed", map[string]int{`value.to.\*:Fresno`: 1, "_exists_:value.to": 1, "Fresno": 3})
+	o.expectCounts(t, "all_typed", map[string]int{`value.to.\*:Fres*`: 1, "_exists_:value.to": 1, "Fresno": 3})
 }
 
 func nestedGuards(t *testing.T, o openSearchSystem) {
@@ -133,7 +133,7 @@ func crowdedGuards(t *testing.T, o openSearchSystem) {
 
 func TestOpenSearchRefusesAPatternOfAFieldAmongVeryMany(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "In OpenSearch, a narrow pattern of fields can pass over one that the mapping does not name", `["value.f999*"]}} succeeds`) {
+	if knownbug.Expected(t, "In OpenSearch, a narrow pattern of fields can pass over one that the mapping does not name", `value.f999.* succeeds in many`) {
 		return
 	}
 	o := startOpenSearch(t)
