@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestCuredLettersLeaveRoomForThoseOfALoad(test *testing.T) {
@@ -90,14 +88,20 @@ func TestCuredLettersGetANewColumnOnceInKafka(test *testing.T) {
 
 func TestCuredLettersLeaveRoomForThoseOfAFillInParquet(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "In OpenSearch and Parquet, dead letters that have come to fit still fill the sink's room while a new column is filled in", "correct or delete all such keys") {
-		return
-	}
+	curedLettersAndAFill(t, "parquet", "--to", t.TempDir())
+}
+
+func curedLettersInOpenSearch(t *testing.T, o openSearchSystem) {
+	curedLettersAndAFill(t, "opensearch", "--url", o.URL)
+	o.expectCounts(t, "filled_invoices", map[string]int{"amount:1.005 AND miles:1": 1000, "*:*": 1001})
+}
+
+func curedLettersAndAFill(t *testing.T, kind, flag, place string) {
 	l, dir := startLab(t), t.TempDir()
 	sync := func(columns string) {
 		file := filepath.Join(dir, "tables.yaml")
-		must(t, os.WriteFile(file, []byte(`tables: {invoices: {prefix: filled/invoice/, columns: {`+columns+`}}}`), 0o600))
-		l.rangefeed(t, "sink", "parquet", "--name", "filled", "--to", filepath.Join(dir, "files"), "--tables", file, "--dead-letter",
+		must(t, os.WriteFile(file, []byte(`tables: {filled_invoices: {prefix: filled/invoice/, columns: {`+columns+`}}}`), 0o600))
+		l.rangefeed(t, "sink", kind, "--name", "filled", flag, place, "--tables", file, "--dead-letter",
 			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, 0, "")
 	}
 	writes := map[string]string{"filled/invoice/15": `{"amount":1,"miles":"far"}`}

@@ -3,12 +3,16 @@
 package integration
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // These are stories of TestOpenSearch.
@@ -22,8 +26,14 @@ func lastingAnswers(t *testing.T, o openSearchSystem) {
 		t.Cleanup(server.Close)
 		return server.URL
 	}
+	moved := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.Redirect(w, r, o.URL+r.RequestURI, http.StatusMovedPermanently)
+	}))
+	defer moved.Close()
 	l := startLab(t)
 	for url, remedy := range map[string]string{
+		moved.URL:                                  "answered 301",
+		answering(http.StatusOK, "<html>"):         "is not JSON",
 		o.URL + "/wrong/path":                      "check --url",
 		answering(http.StatusNotFound, ""):         "--url leads to OpenSearch",
 		answering(http.StatusMethodNotAllowed, ""): "--url leads to OpenSearch",
@@ -51,4 +61,23 @@ func limitOnMemory(t *testing.T, o openSearchSystem) {
 	defer limit("null")
 	must(t, h.apply(10, changes...))
 	sameRows(t, o.read(t, "tight").rows, want)
+}
+
+// A proxy stands for the pipeline, since this OpenSearch has no processors.
+func failingPipeline(t *testing.T, o openSearchSystem) {
+	target, err := url.Parse(o.URL)
+	must(t, err)
+	direct := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isBulkOfChanges(r) {
+			direct.ServeHTTP(w, r)
+			return
+		}
+		_, _ = io.WriteString(w, `{"items":[{"index":{"status":500,"error":{"type":"fail_processor_exception","reason":"no carrier"}}}]}`)
+	}))
+	defer proxy.Close()
+	err = takeOver(t, o.table(t, proxy.URL, `failed: {prefix: ""}`), "only").apply(10, put(10, "a", `{}`))
+	if refused, ok := errors.AsType[*sink.RefusedError](err); !ok || string(refused.Key) != "a" {
+		t.Errorf("got %v, want a refusal of a", err)
+	}
 }

@@ -299,6 +299,8 @@ func TestOpenSearch(t *testing.T) {
 		"ExistsOfAJSONColumnFails":                          guardedColumns,
 		"UnindexedFieldHasNoWords":                          unindexedFields,
 		"SearchOfTwoIndexesLeavesNeitherOut":                twoIndexes,
+		"CuredLettersLeaveRoomForThoseOfAFill":              curedLettersInOpenSearch,
+		"DocumentThatAPipelineFailsIsRefused":               failingPipeline,
 		"WidestTableLoads":                                  widestTable,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })

@@ -39,6 +39,7 @@ from where the AWS tools find them.`,
 	f.StringVar(&cfg.SigV4, "catalog-sigv4", "", "sign the catalog's requests with AWS keys, for this `SERVICE`, such as glue")
 	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust for the catalog, in place of the system's")
 	f.StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of the S3 service (default: the one that the catalog names, or Amazon's)")
+	f.BoolVar(&cfg.PlainCreation, "plain-creation", false, "for a catalog without staged creation, where a new table answers as empty until the first commit")
 	f.DurationVar(&cfg.Retain, "retain", iceberg.DefaultRetain, "how long to keep a replaced snapshot and its files; no query may take longer")
 	f.IntVar(&cfg.MaxSnapshots, "max-snapshots", iceberg.DefaultMaxSnapshots, "the most snapshots that a table lists, apart from tagged ones")
 	cmd.MarkFlagsMutuallyExclusive("catalog-token", "catalog-credential", "catalog-sigv4")

@@ -28,11 +28,15 @@ type transportFunc func(*http.Request) (*http.Response, error)
 func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
 // commitOnce connects and makes one commit, which has the table kv whole and empty.
-func commitOnce(t *testing.T, c *outside.Iceberg, namespace string, through http.RoundTripper) error {
-	d, err := iceberg.New(iceberg.Config{
+func commitOnce(t *testing.T, c *outside.Iceberg, namespace string, through http.RoundTripper, edits ...func(*iceberg.Config)) error {
+	cfg := iceberg.Config{
 		Catalog: c.Catalog, Prefix: outside.TableBucket, S3Endpoint: c.S3, Namespace: namespace, Tables: tables.Default("kv"),
 		Retain: iceberg.DefaultRetain, MaxSnapshots: 2, Transport: through,
-	})
+	}
+	for _, edit := range edits {
+		edit(&cfg)
+	}
+	d, err := iceberg.New(cfg)
 	must(t, err)
 	w, p, err := d.Open(t.Context(), sink.Session{Name: "once", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }})
 	if err != nil {
@@ -43,10 +47,10 @@ func commitOnce(t *testing.T, c *outside.Iceberg, namespace string, through http
 }
 
 // commitOrStop tries again as a sink does, and returns the error that would end one.
-func commitOrStop(t *testing.T, c *outside.Iceberg, namespace string) error {
+func commitOrStop(t *testing.T, c *outside.Iceberg, namespace string, edits ...func(*iceberg.Config)) error {
 	t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		if err := commitOnce(t, c, namespace, nil); err == nil || reflect.TypeOf(err) == reflect.TypeOf(sink.Fatal(err)) {
+		if err := commitOnce(t, c, namespace, nil, edits...); err == nil || reflect.TypeOf(err) == reflect.TypeOf(sink.Fatal(err)) {
 			return err
 		} else if time.Now().After(deadline) {
 			t.Fatal("the sink tries for ever: ", err)
@@ -62,6 +66,7 @@ func TestSeaweedFS(t *testing.T) {
 	run("FinishesWhatAKilledSinkHasAskedFor", hangUps)
 	run("RefusesSomeNamesForGood", refusedNames)
 	run("NeverShowsANewTableAsEmpty", newTables)
+	run("GetsNoEmptyTableWithoutStagedCreation", withoutStagedCreation)
 	run("NeverShowsATagForAnExpiredTime", tagBeforeAnExpiry)
 	run("HasLeftANamespaceHalfMade", halfMadeNamespace)
 }
@@ -148,20 +153,10 @@ func newTables(t *testing.T, c *outside.Iceberg) {
 	same(t, c.ClickHouse(t, "fresh", "kv", "SELECT count(*) FROM t"), "0")
 }
 
-func TestACatalogWithoutStagedCreationNeverShowsANewTableAsEmpty(t *testing.T) {
-	if knownbug.Expected(t, "An Iceberg catalog without staged creation shows a new table as empty", "before its first commit, the table counts") {
-		return
-	}
-	c := outside.StartIceberg(t)
-	ask := sync.OnceFunc(func() {
-		if count, err := c.AskClickHouse(t, "plain", "kv", "SELECT count(*) FROM t"); err == nil {
-			t.Errorf("before its first commit, the table counts %v rows", count)
-		} else if !strings.Contains(err.Error(), "still-being-loaded") {
-			t.Error(err)
-		}
-	})
-	watch := watching(t, c, "plain", func(tableState) { ask() })
-	must(t, commitOnce(t, c, "plain", transportFunc(func(r *http.Request) (*http.Response, error) {
+func withoutStagedCreation(t *testing.T, c *outside.Iceberg) {
+	var created bool
+	watch := watching(t, c, "plain", func(tableState) { created = true })
+	refusing := transportFunc(func(r *http.Request) (*http.Response, error) {
 		request, err := httputil.DumpRequest(r, true)
 		if err != nil {
 			return nil, err
@@ -170,7 +165,12 @@ func TestACatalogWithoutStagedCreationNeverShowsANewTableAsEmpty(t *testing.T) {
 			return &http.Response{StatusCode: http.StatusBadRequest, Status: "400 Bad Request", Body: http.NoBody, Request: r}, nil
 		}
 		return watch.RoundTrip(r)
-	})))
+	})
+	if err := commitOrStop(t, c, "plain", func(cfg *iceberg.Config) { cfg.Transport = refusing }); created || !strings.Contains(fmt.Sprint(err), "--plain-creation") {
+		t.Fatalf("the sink gives %v, and has created the table: %t", err, created)
+	}
+	must(t, commitOrStop(t, c, "plain", func(cfg *iceberg.Config) { cfg.Transport, cfg.PlainCreation = refusing, true }))
+	same(t, c.ClickHouse(t, "plain", "kv", "SELECT count(*) FROM t"), "0")
 }
 
 func tagBeforeAnExpiry(t *testing.T, c *outside.Iceberg) {

@@ -182,8 +182,8 @@ func (b *bucket) putFile(ctx context.Context, name string, spooled *os.File, tag
 	return b.put(ctx, name, spooled, info.Size(), tag)
 }
 
-// put replaces only the object with this tag, or with no tag only creates one.
-func (b *bucket) put(ctx context.Context, name string, content io.ReaderAt, size int64, tag string) error {
+// upload replaces only the object with this tag, or with no tag only creates one.
+func (b *bucket) upload(ctx context.Context, name string, content io.ReaderAt, size int64, tag string) error {
 	return b.unlessStalled(ctx, name, func(ctx context.Context, moved onProgress) error {
 		// In one part: files are small enough, and a crash leaves no upload to abort. Object Lock demands the checksum.
 		options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: moved}
@@ -267,6 +267,9 @@ func (b *bucket) classify(name string, err error) error {
 	case minio.NoSuchBucket, minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch, minio.NotImplemented,
 		minio.AllAccessDisabled, "AccountProblem", "NotSignedUp", "InvalidPayer", minio.MethodNotAllowed, minio.InvalidArgument:
 		err = RefusedError{err}
+	case "InvalidRequest", "InvalidURI", "MissingSecurityHeader", "UnsupportedArgument", "UnsupportedSignature", "CredentialsNotSupported",
+		"RequestHeaderSectionTooLarge", "InvalidAccessPoint", "NoSuchAccessPoint", "IncorrectEndpoint", "UnauthorizedAccessError", "InvalidSecurity":
+		err = RefusedError{fmt.Errorf("%w; "+wrongServiceRemedy, err)}
 	case minio.AuthorizationHeaderMalformed, minio.InvalidRegion, "PermanentRedirect", "IllegalLocationConstraintException":
 		err = RefusedError{fmt.Errorf("%w; check AWS_REGION and the S3 endpoint", err)}
 	case minio.InvalidBucketName, minio.XMinioInvalidObjectName, "XMinioInvalidResourceName", "KeyTooLongError":
@@ -275,10 +278,26 @@ func (b *bucket) classify(name string, err error) error {
 		err = RefusedError{fmt.Errorf("%w; check the key of the bucket's encryption", err)}
 	case minio.InvalidObjectState:
 		err = RefusedError{fmt.Errorf("%w: %w", ErrArchived, err)}
+	case minio.EntityTooLarge, "MaxMessageLengthExceeded":
+		err = classifyStatus(http.StatusRequestEntityTooLarge, err)
 	default:
-		if answer.Code == minio.EntityTooLarge || answer.StatusCode == http.StatusRequestEntityTooLarge {
-			err = fmt.Errorf("%w: %w", ErrTooLarge, err)
-		}
+		err = classifyStatus(answer.StatusCode, err)
 	}
 	return fmt.Errorf("s3://%s: %w", path.Join(b.name, b.prefix, name), err)
+}
+
+const wrongServiceRemedy = "check the S3 endpoint, the keys and the bucket's settings, and that any proxy passes all requests on"
+
+// classifyStatus is for an answer without a known code, as a proxy gives.
+func classifyStatus(status int, err error) error {
+	switch status {
+	case http.StatusRequestEntityTooLarge:
+		return fmt.Errorf("%w: %w", ErrTooLarge, err)
+	case http.StatusRequestTimeout, http.StatusGatewayTimeout:
+		return fmt.Errorf("%w: %w", ErrTooSlow, err)
+	case http.StatusMovedPermanently, http.StatusPermanentRedirect, http.StatusMethodNotAllowed, http.StatusProxyAuthRequired, http.StatusLengthRequired,
+		http.StatusRequestURITooLong, http.StatusUnsupportedMediaType, http.StatusRequestHeaderFieldsTooLarge, http.StatusNotImplemented:
+		return RefusedError{fmt.Errorf("%w; "+wrongServiceRemedy, err)}
+	}
+	return err
 }

@@ -37,6 +37,7 @@ func TestSlowTransferHasNoDeadlineWhileItMoves(t *testing.T) {
 		client, err := minio.New("s3.invalid", &minio.Options{Region: "us-east-1", Transport: slowLink{}, Creds: credentials.NewStaticV4("test", "test", "")})
 		must(t, err)
 		b, began := &bucket{client: client, name: "lake", stallTimeout: stallTimeout}, time.Now()
+		honoured.Store(condition{client.EndpointURL().String(), b.name, "If-None-Match"}, nil) // This service keeps nothing.
 		must(t, b.Write(t.Context(), "file", make([]byte, slowFileBytes)))
 		uploaded := time.Now()
 		data, err := b.Read(t.Context(), "file")
@@ -134,7 +135,7 @@ func TestLocationThatCannotWorkIsRefusedAtOnce(t *testing.T) {
 func TestOnlyAnAnswerThatNeedsAPersonIsARefusal(t *testing.T) {
 	for code, want := range map[string]bool{
 		"AuthorizationHeaderMalformed": true, "PermanentRedirect": true, "KeyTooLongError": true, "KMS.DisabledException": true, "AllAccessDisabled": true, "InvalidArgument": true,
-		"RequestTimeTooSkewed": false, "ConditionalRequestConflict": false, "BadDigest": false, "IncompleteBody": false,
+		"InvalidRequest": true, "UnsupportedSignature": true, "NoSuchAccessPoint": true, "RequestTimeTooSkewed": false, "ConditionalRequestConflict": false, "BadDigest": false, "IncompleteBody": false,
 	} {
 		b := bucketOn(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "<Error><Code>"+code+"</Code></Error>", http.StatusBadRequest)
@@ -145,5 +146,17 @@ func TestOnlyAnAnswerThatNeedsAPersonIsARefusal(t *testing.T) {
 	}
 	if _, err := newBucket("my lake/kv", "http://127.0.0.1"); err == nil {
 		t.Error("a name that no request can have is taken for a bucket's")
+	}
+}
+
+func TestAProxysAnswerIsJudgedByItsStatus(t *testing.T) {
+	judged := func(status int) error { return new(bucket).classify("file", minio.ErrorResponse{StatusCode: status}) }
+	for status, lasts := range map[int]bool{301: true, 405: true, 407: true, 411: true, 501: true, 307: false, 429: false, 502: false, 504: false} {
+		if errors.As(judged(status), new(RefusedError)) != lasts {
+			t.Errorf("%d should be a refusal: %t", status, lasts)
+		}
+	}
+	if !errors.Is(judged(http.StatusGatewayTimeout), ErrTooSlow) {
+		t.Error("a proxy's timeout is no reason for smaller files")
 	}
 }

@@ -73,4 +73,6 @@ var (
 	ErrArchived = errors.New("the object has been archived, and must be restored before it can be read")
 	// ErrTooLarge is in the error for an upload that exceeds a limit of the service, or of a proxy before it.
 	ErrTooLarge = errors.New("the upload is too large")
+	// ErrTooSlow is in the error for a request that the service, or a proxy before it, has given up on.
+	ErrTooSlow = errors.New("the request has timed out")
 )

@@ -36,14 +36,18 @@ type deadLetters struct {
 	searchedAt atomic.Uint64            // The timestamp at which makeRoom last looked for corrections.
 	foldedAt   atomic.Pointer[position] // The last result of positionToFoldAt.
 
-	replaying      atomic.Bool // Whether the Writer is being given dead letters.
-	refusedAgain   sync.Map    // The Versions that the last replay has not written.
-	crowded        atomic.Bool // Whether a load has had no room for a dead letter.
-	replaysInLoads bool        // What crowded was as this connection began.
+	replaying      atomic.Bool          // Whether the Writer is being given dead letters.
+	refusedAgain   sync.Map             // The Versions that the last replay has not written.
+	crowded        atomic.Bool          // Whether a load has had no room for a dead letter.
+	replaysInLoads bool                 // What crowded was as this connection began.
+	cured          atomic.Pointer[room] // This connection's result of roomOfCured.
 }
 
 // connecting comes before each connection, while no Writer is open.
-func (d *deadLetters) connecting() { d.replaysInLoads = d.crowded.Load() }
+func (d *deadLetters) connecting() {
+	d.replaysInLoads = d.crowded.Load()
+	d.cured.Store(nil)
+}
 
 // resume takes up the dead letters of p. It leaves out those above the checkpoint, which the feed will bring
 // again. In key order they stay, since one may also stand for an earlier version, which will not come again.
@@ -91,7 +95,15 @@ func (d *deadLetters) refuse(ctx context.Context, w Writer, c client.Change, rea
 			refused.Full = d.letters.add(l.Table, c, reason)
 		}
 	}
-	if p := d.stored.Load(); refused.Full != nil && p != nil && p.Loading && len(p.Letters) > 0 && !d.replaysInLoads && !d.replaying.Load() {
+	p := d.stored.Load()
+	if refused.Full != nil && p != nil && d.isFilling(*p) {
+		spare, err := d.roomOfCured(ctx, *p)
+		if err != nil {
+			return err
+		}
+		refused.Full = d.letters.addBeyond(spare, l.Table, c, reason)
+	}
+	if refused.Full != nil && p != nil && p.Loading && len(p.Letters) > 0 && !d.replaysInLoads && !d.replaying.Load() {
 		d.crowded.Store(true)
 		return errCrowded
 	}
@@ -104,6 +116,32 @@ func (d *deadLetters) refuse(ctx context.Context, w Writer, c client.Change, rea
 	}
 	d.cfg.Log.Warn("a dead letter: the destination refuses this change", "key", c.Key, "ts", c.TS, "reason", reason)
 	return nil
+}
+
+// isFilling reports whether p has yet to take up columns of the tables file. Only a Backfiller refuses anything by then.
+func (d *deadLetters) isFilling(p Progress) bool {
+	return !d.needs.EveryVersion && slices.ContainsFunc(d.needs.Tables.Tables, func(t *tables.Table) bool { return len(t.ChangedSince(p.Columns)) > 0 })
+}
+
+// roomOfCured returns the room of p's dead letters that fit their tables' new columns. A fill may use it already. They
+// cannot leave before it has ended, since the edit may still be taken back, but the replay that follows it frees that room.
+func (d *deadLetters) roomOfCured(ctx context.Context, p Progress) (cured room, _ error) {
+	if known := d.cured.Load(); known != nil {
+		return *known, nil
+	}
+	for _, l := range p.Letters {
+		c, wanted, err := d.recall(ctx, p, l)
+		if err != nil {
+			return room{}, fmt.Errorf("look up the dead letter for key %q: %w", l.Key, err)
+		}
+		if t := d.needs.Tables.Lookup([]byte(l.Key)); wanted && len(t.ChangedSince(p.Columns)) > 0 {
+			if _, misfit := t.Row(nil, c.Key, c.Value, c.Delete); misfit == nil {
+				cured = room{cured.count + 1, cured.bytes + l.bytes()}
+			}
+		}
+	}
+	d.cured.Store(&cured)
+	return cured, nil
 }
 
 // isStored reports whether the stored progress already has a dead letter for this value of the key.

@@ -7,8 +7,7 @@
 **Cause.** The snapshot that makes queries fail came in a second request.
 
 **Fix.** The sink stages the creation, and commits it together with a snapshot. A catalog may hand out no keys for a table that does not exist, so that snapshot's list of manifests is never written. The first commit replaces it.
-A catalog that refuses a staged creation gets a plain one, and the sink warns.
+At first a catalog that refused a staged creation got a plain one, with a warning, and there the count was still 0. Now the sink stops and creates no such table, until the user has kept readers away and given `--plain-creation`.
+We did not create the table under another name and rename it, since not every catalog can rename, and partitions that race would leave tables behind.
 
-**Test.** `TestSeaweedFS/NeverShowsANewTableAsEmpty`.
-
-**Still open.** After a plain creation the count is still 0, as `TestACatalogWithoutStagedCreationNeverShowsANewTableAsEmpty` shows.
+**Tests.** `TestSeaweedFS/NeverShowsANewTableAsEmpty` and `TestSeaweedFS/GetsNoEmptyTableWithoutStagedCreation`.

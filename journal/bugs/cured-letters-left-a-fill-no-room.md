@@ -6,8 +6,8 @@
 
 **Cause.** [A load that has no room](cured-letters-left-a-load-no-room.md) replays the letters first. But these two fill in a new column from the values that they hold, which is no load, and comes before the new file is stored. A replay under a file that may yet be taken back could leave a key with neither a row that fits nor a letter.
 
-**Fix.** None yet. Take the new column out again, start the sink once, and put the column back.
+**Fix.** A fill that has no room counts the letters that fit the new columns, and may go beyond the limit by that much. They stay until the replay that follows it.
 
-**Cost.** None.
+**Cost.** Meanwhile the progress can have twice as many letters. If OpenSearch refuses the cured ones for another reason, the sink stops in that replay, with the new file stored.
 
-**Tests.** `TestCuredLettersLeaveRoomForThoseOfAFillInParquet` is marked as expected to fail.
+**Tests.** `TestCuredLettersLeaveRoomForThoseOfAFillInParquet` and `TestOpenSearch/CuredLettersLeaveRoomForThoseOfAFill`.

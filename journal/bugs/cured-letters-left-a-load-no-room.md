@@ -16,6 +16,6 @@ Now a load that has no room for a letter connects again, and replays those first
 
 **Cost.** A start that loads an added table offers the letters that still do not fit twice. A load that stops for too many letters connects once more before it does.
 
-**Limits.** A letter whose key a first snapshot has yet to reach keeps its room until that writes it, since a letter leaves in no other way. So add the table for 1,000 keys that fitted none in a start of its own. OpenSearch and Parquet fill in a new column without a load, and [there the letters still keep their room](cured-letters-left-a-fill-no-room.md).
+**Limits.** A letter whose key a first snapshot has yet to reach keeps its room until that writes it, since a letter leaves in no other way. So add the table for 1,000 keys that fitted none in a start of its own. OpenSearch and Parquet fill in a new column without a load, and [have a fix of their own](cured-letters-left-a-fill-no-room.md).
 
 **Tests.** `TestCuredLettersLeaveRoomForThoseOfALoad`, `TestCuredLettersLeaveRoomForThoseOfANewColumn`, `TestCuredLettersOfASnapshotLeaveRoomForItsRest` and `TestCuredLettersGetANewColumnOnceInKafka`.

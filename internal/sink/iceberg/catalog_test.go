@@ -17,6 +17,8 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"github.com/rangefeed/rangefeed/client"
 )
 
 // A fakeCatalog has one namespace, under the prefix "p". Real catalogs and readers are in integration/.
@@ -182,5 +184,23 @@ func TestLogsInAndUsesEachTablesOwnKeys(t *testing.T) {
 	h.d.cfg.Credential, h.d.cfg.Token = "", "token"
 	if must(t, h.open()); h.progress.Checkpoint != 1 {
 		t.Errorf("the checkpoint is %d", h.progress.Checkpoint)
+	}
+}
+
+func TestRefusalThatLastsEndsASinkThatHasWorked(t *testing.T) {
+	t.Parallel()
+	c := startCatalog(t)
+	h := c.hand(t, 0, 1)
+	for n := range client.Timestamp(2) { // A commit ends the first spell.
+		c.change(func() { c.token = "" })
+		must(t, h.open(), h.apply(n+1, put(n+1, "a", "1")))
+		c.change(func() { c.token = "renewed" })
+		if err := h.open(); err == nil || isFatal(err) {
+			t.Fatalf("the first refusal gives %v", err)
+		}
+		h.d.refusedSince.Store(new(time.Now().Add(-h.d.limits.refusals)))
+		if err := h.open(); !isFatal(err) || !strings.Contains(err.Error(), "renew") {
+			t.Fatalf("one that has lasted gives %v", err)
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,8 +16,6 @@ import (
 const (
 	// A namespace that is still half made after so many tries, a second apart, is not being made by another partition.
 	maxHalfMadeTries = 10
-	// A catalog that fails so many staged creations of a table is taken not to offer them.
-	maxStagedTries = 3
 )
 
 // A creation asks the catalog for a table, given the body of a request to create it.
@@ -47,20 +44,21 @@ func (c *catalog) createEmpty(ctx context.Context, _ string, request object) err
 	return c.call(ctx, c.tables(), request, &object{})
 }
 
-// createLoading makes a table that no query can ever take for an empty one, if the catalog can.
-func (c *catalog) createLoading(ctx context.Context, name string, request object) (err error) {
-	request["stage-create"] = true
-	for range maxStagedTries {
-		if err = c.createStaged(ctx, name, request); !isRefusal(err) && !hasStatus(err, http.StatusInternalServerError) {
-			return err
-		}
+// createLoading makes a table that no query can ever take for an empty one, unless the user has asked for a plain one.
+func (c *catalog) createLoading(ctx context.Context, name string, request object) error {
+	if c.cfg.PlainCreation {
+		return c.createEmpty(ctx, name, request)
 	}
-	delete(request, "stage-create")
-	if err := c.createEmpty(ctx, name, request); err != nil {
+	request["stage-create"] = true
+	err := c.createStaged(ctx, name, request)
+	if !isRefusal(err) && !hasStatus(err, http.StatusInternalServerError) {
 		return err
 	}
-	slog.Warn("the catalog cannot create a table with a snapshot, so the table answers as empty until the first commit", "table", name, "error", err)
-	return nil
+	if t, again := c.load(ctx, name); t != nil { // Another partition may have been quicker.
+		return again
+	}
+	return fmt.Errorf("%w; if the catalog has no staged creation, the table would answer as empty until the sink's first commit, "+
+		"so keep readers away until the sink logs that it is copying, and give it --plain-creation", err)
 }
 
 // createStaged has the catalog choose a table's metadata, and then commits that together with a snapshot whose list of manifests is never written.

@@ -1,12 +1,14 @@
 package iceberg
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
@@ -41,20 +43,44 @@ func isRefusal(err error) bool {
 		!hasStatus(err, http.StatusRequestTimeout, http.StatusConflict, http.StatusTooEarly, http.StatusTooManyRequests, http.StatusInternalServerError)
 }
 
-// judge makes a refusal fatal unless the catalog has worked, since a flag is then probably wrong.
-func (d *Destination) judge(err error) error {
-	switch {
-	case d.worked.Load():
-	case isRefusal(err):
-		return sink.Fatal(err)
-	case hasStatus(err, http.StatusInternalServerError):
-		for words, remedy := range disguisedRefusals {
-			if words.MatchString(err.Error()) {
-				return sink.Fatal(fmt.Errorf("%w; %s", err, remedy))
-			}
+// remedies are for the refusals of Iceberg's REST protocol, and of proxies.
+var remedies = map[int]string{
+	http.StatusUnauthorized:          "check or renew the catalog's token, credential or keys",
+	http.StatusForbidden:             "give the sink's account that right",
+	http.StatusRequestEntityTooLarge: "raise the limit on requests of the catalog or its proxy",
+}
+
+// explainRefusal adds any remedy to an error that needs a person. For another error it returns nil.
+func explainRefusal(err error) error {
+	for words, remedy := range disguisedRefusals {
+		if hasStatus(err, http.StatusInternalServerError) && words.MatchString(err.Error()) {
+			return fmt.Errorf("%w; %s", err, remedy)
 		}
 	}
-	return err
+	for status, remedy := range remedies {
+		if hasStatus(err, status) {
+			return fmt.Errorf("%w; %s", err, remedy)
+		}
+	}
+	if isRefusal(err) {
+		return err
+	}
+	return nil
+}
+
+// judge makes a refusal fatal: at once if the catalog has not worked yet, since a flag is then probably wrong, and otherwise once it has lasted.
+// A proxy may answer with 404, or with a page of its own, for as long as the catalog is down.
+func (d *Destination) judge(err error) error {
+	refusal, worked := explainRefusal(err), d.worked.Load()
+	if refusal == nil || worked && hasStatus(err, http.StatusOK, http.StatusNotFound) {
+		d.refusedSince.Store(nil)
+		return err
+	}
+	since := cmp.Or(d.refusedSince.Load(), new(time.Now()))
+	if d.refusedSince.Store(since); worked && time.Since(*since) < d.limits.refusals {
+		return refusal
+	}
+	return sink.Fatal(refusal)
 }
 
 // isHalfMade recognises SeaweedFS's answer about a namespace that has its directory, but not yet its attributes.

@@ -57,6 +57,9 @@ type Config struct {
 
 	S3Endpoint string // In place of the one that the catalog gives, or Amazon's.
 
+	// PlainCreation is for a catalog that cannot create a table with a snapshot.
+	PlainCreation bool
+
 	// Retain is how long a snapshot and its files are kept after it has been replaced.
 	// A table lists at most MaxSnapshots, but keeps the files of the others as long, for the queries that are reading them.
 	Retain       time.Duration
@@ -71,6 +74,8 @@ type limits struct {
 	longMergeBytes int64
 	// lastSweep is how long a connection that ends lets its sweep go on, so that a sink that runs only briefly sweeps too.
 	lastSweep time.Duration
+	// refusals is how long a catalog that has worked may refuse the sink, as it might while it or its keys are being replaced.
+	refusals time.Duration
 }
 
 // A Destination is a namespace in a catalog.
@@ -80,6 +85,8 @@ type Destination struct {
 	limits limits
 	// worked says that the catalog has taken a commit from this process, and so the settings are right.
 	worked atomic.Bool
+	// refusedSince is the time of the first refusal since the last commit, or since any other error.
+	refusedSince atomic.Pointer[time.Time]
 }
 
 const progressSuffix = "_progress"
@@ -102,7 +109,7 @@ func New(cfg Config) (*Destination, error) {
 	case cfg.MaxSnapshots < 2:
 		return nil, errors.New("--max-snapshots must be at least 2")
 	}
-	d := &Destination{cfg: cfg, keys: objects.AmbientKeys(), limits: limits{bufferBytes: 64 << 20, fileBytes: 512 << 20, longMergeBytes: 256 << 20, lastSweep: 5 * time.Second}}
+	d := &Destination{cfg: cfg, keys: objects.AmbientKeys(), limits: limits{bufferBytes: 64 << 20, fileBytes: 512 << 20, longMergeBytes: 256 << 20, lastSweep: 5 * time.Second, refusals: 5 * time.Minute}}
 	for _, t := range cfg.Tables.Tables {
 		if !validTable.MatchString(catalogName(t.Name)) {
 			return nil, fmt.Errorf("the table's name %q must be letters, digits, dashes or underscores; its namespace goes in --namespace", t.Name)

@@ -51,7 +51,7 @@ type hand struct {
 }
 
 func (c *fakeCatalog) hand(t *testing.T, index, of uint32) *hand {
-	d, err := New(Config{Catalog: c.url, Namespace: "a.b", Retain: time.Hour, MaxSnapshots: 5, Tables: tables.Default("kv")})
+	d, err := New(Config{Catalog: c.url, Namespace: "a.b", PlainCreation: true, Retain: time.Hour, MaxSnapshots: 5, Tables: tables.Default("kv")})
 	must(t, err)
 	d.limits.lastSweep = time.Hour
 	h := &hand{t: t, d: d, session: sink.Session{

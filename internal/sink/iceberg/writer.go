@@ -193,7 +193,7 @@ func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, _ func() er
 			continue
 		}
 		if err := w.prepare(ctx, t); err != nil {
-			return err
+			return w.judge(err)
 		}
 		d, err := w.writeRun(ctx, t, w.last.Number, t.sourcesOf(ctx, own.Runs, true), true)
 		if err != nil {
@@ -213,10 +213,11 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	for _, t := range w.tables {
 		t.drafts, t.refilled = nil, false
 		if err := w.prepare(ctx, t); err != nil {
-			return err
+			return w.judge(err)
 		}
 		w.compact(t)
 	}
+	w.refusedSince.Store(nil)
 	w.sweepIfDue()
 	return nil
 }

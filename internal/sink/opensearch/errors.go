@@ -46,9 +46,12 @@ var (
 	// isBlock recognises each 403 that is no lack of a right, but a state that OpenSearch or its operator will end.
 	isBlock = regexp.MustCompile(`block_exception|FORBIDDEN/|index_closed_exception`).Match
 	// isMalformed recognises each 400 that the same request would always get. The answer names the path or the setting.
-	isMalformed = regexp.MustCompile(`no handler found|max_result_window|too_long_(http_line|http_header|frame)_exception|plain HTTP request|HTTP request to an HTTPS`).Match
-	namesLimit  = regexp.MustCompile(`Limit of |longer than the limit|is too long`).Match
-	namesMemory = regexp.MustCompile(`circuit_breaking_exception|_operation_bytes`).Match
+	isMalformed = regexp.MustCompile(`no handler found|max_result_window|too_long_(http_line|http_header|frame)_exception|plain HTTP request|HTTP request to an HTTPS|` +
+		`"(mapper_parsing|invalid_alias_name|invalid_index_name|action_request_validation|routing_missing|strict_dynamic_mapping)_exception"|contains unrecognized parameter`).Match
+	// failsInPipeline recognises each 500 that an ingest pipeline would always give for a document.
+	failsInPipeline = regexp.MustCompile(`"type":"(fail_processor|class_cast|arithmetic|unsupported_operation)_exception"`).Match
+	namesLimit      = regexp.MustCompile(`Limit of |longer than the limit|is too long`).Match
+	namesMemory     = regexp.MustCompile(`circuit_breaking_exception|_operation_bytes`).Match
 )
 
 // namesMappingLimit recognises the refusal of a mapping that is too large.
@@ -78,10 +81,19 @@ func failure(code int, body []byte) error {
 			return sink.Fatal(fmt.Errorf("%w; check --url, or raise the limit that this names", err))
 		}
 	case http.StatusMethodNotAllowed, http.StatusNotAcceptable, http.StatusRequestURITooLong, http.StatusUnsupportedMediaType,
-		http.StatusRequestHeaderFieldsTooLarge, http.StatusNotImplemented:
+		http.StatusRequestHeaderFieldsTooLarge, http.StatusNotImplemented, http.StatusMovedPermanently, http.StatusLengthRequired, http.StatusUpgradeRequired:
 		return sink.Fatal(fmt.Errorf("%w; "+wrongURLRemedy, err))
 	}
 	return err
+}
+
+// keepMethod follows no redirect that would turn a write into a read, whose success would pass for the write's.
+func keepMethod(next *http.Request, earlier []*http.Request) error {
+	const maxRedirects = 10
+	if next.Method != earlier[0].Method || len(earlier) >= maxRedirects {
+		return http.ErrUseLastResponse
+	}
+	return nil
 }
 
 const wrongURLRemedy = "check that --url leads to OpenSearch, and that any proxy passes all requests on"

@@ -84,7 +84,7 @@ func New(cfg Config) (*Destination, error) {
 		transport = cfg.Secure(plain)
 	}
 	return &Destination{
-		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: strings.ToLower(rand.Text()[:12]),
+		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: keepMethod}, token: strings.ToLower(rand.Text()[:12]),
 		place: u.Host + strings.TrimSuffix(u.Path, "/"), keepsClusterSettings: cfg.KeepClusterSettings,
 	}, nil
 }
@@ -262,6 +262,8 @@ func (d *Destination) call(ctx context.Context, method, path string, body []byte
 		return nil
 	case len(answer) == maxResponseBytes:
 		return errAnswerTooLarge
+	case !d.opened.Load() && !json.Valid(answer):
+		return sink.Fatal(fmt.Errorf("the answer to %s %s is not JSON; "+wrongURLRemedy, method, path))
 	}
 	return json.Unmarshal(answer, out)
 }

@@ -288,7 +288,7 @@ func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bo
 	var conflicts bulk
 	var unsure []client.Change
 	for i, item := range items {
-		if item.Status == http.StatusInternalServerError && hasTwoShapes(item.Error) {
+		if item.Status == http.StatusInternalServerError && (hasTwoShapes(item.Error) || failsInPipeline(item.Error)) {
 			item.Status = http.StatusBadRequest // The fault is the document's.
 		}
 		switch item.Status {
@@ -318,7 +318,7 @@ func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bo
 				err = w.session.Refuse(b.changes[i], w.d.explain(ctx, w.d.set.Lookup(b.changes[i].Key), item))
 			}
 		default:
-			err = failure(item.Status, item.Error)
+			err = fmt.Errorf("write key %q: %w", b.changes[i].Key, failure(item.Status, item.Error))
 		}
 		if err != nil {
 			return bulk{}, nil, err

@@ -328,10 +328,12 @@ func (w *writer) Close() {
 	}
 }
 
-// UploadLimit marks the error of an upload that was too large, so that the sink makes smaller files.
+// UploadLimit marks the error of an upload that was too large or too slow, so that the sink makes smaller files.
 func UploadLimit(err error) error {
 	if errors.Is(err, objects.ErrTooLarge) {
 		return sink.TooLarge("the upload limit of the S3 service or its proxy", err)
+	} else if errors.Is(err, objects.ErrTooSlow) {
+		return sink.TooSlow("the timeout of the S3 service or its proxy", err)
 	}
 	return err
 }
