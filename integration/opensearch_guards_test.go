@@ -69,8 +69,8 @@ func guardedFields(t *testing.T, o openSearchSystem) {
 		o.putTemplate(t, name, `"mappings":{`+mappings+`}`)
 		must(t, takeOver(t, o.destination(t, name), "first").apply(10, put(10, "a", `{"kg":1,"first_name":"Fresno","to":{"city":"Fresno"}}`)))
 		h := takeOver(t, o.destination(t, name), "second")
-		must(t, h.apply(20, put(20, "b", `{"kg":2,"stops":[{"town":"Fresno"}],"via.road":"Fresno"}`)), h.apply(30, put(30, "c", `{"by":{"by":{"by":"Fresno"}},"_id":"x"}`)))
-		o.expectFailures(t, name, existenceOf("value", "value.first_name", "value.to", "value.to.city", "value.stops", "value.via", "value.by.by.by", "value._id")...)
+		must(t, h.apply(20, put(20, "b", `{"kg":2,"stops":[{"town":"Fresno"}],"via.road":"Fresno","by":"road"}`)), h.apply(30, put(30, "c", `{"by":{"by":{"by":"Fresno"}},"_id":"x"}`)))
+		o.expectFailures(t, name, existenceOf("value", "value.first_name", "value.to", "value.to.city", "value.stops", "value.via", "value.by.by", "value.by.by.by", "value._id")...)
 		o.expectFailures(t, name, searchesOf("value.*", "value.to.*", "value.fir*", "*_name", "value.*.city", "*.town", "value.via.r*", "value.by.by.*")...)
 		o.expectCounts(t, name, map[string]int{"*:*": 3})
 		var found struct {
@@ -138,7 +138,7 @@ func TestOpenSearchRefusesAPatternOfAFieldAmongVeryMany(t *testing.T) {
 	}
 	o := startOpenSearch(t)
 	must(t, takeOver(t, o.destination(t, "many"), "only").apply(10, put(10, "a", manyNames(1000))))
-	o.expectFailures(t, "many", append(searchesOf("value.*", "value.f299*"), searchesOf("value.f999*")[0])...)
+	o.expectFailures(t, "many", append(searchesOf("value.*", "value.f239*"), searchesOf("value.f999*")[0])...)
 }
 
 func guardedColumns(t *testing.T, o openSearchSystem) {

@@ -90,6 +90,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sink-parts](sink-parts.md): the parts of a sink's core.
 - [sink-limits](sink-limits.md): one rule for a destination's limits of size, time and rate.
 - [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, and what becomes of older indexes.
+- [opensearch-declared-types](opensearch-declared-types.md) and [opensearch-guards](opensearch-guards.md): why a query of a field without a type fails, and how.
+- [what-readers-of-lakes-and-search-must-do](what-readers-of-lakes-and-search-must-do.md): the caveats that no sink can remove.
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
 - [closing-a-period](closing-a-period.md): how a close avoided reading the whole table, and why it reads it again.
 - [withholding](withholding.md): where fields are omitted or masked and rows filtered, and how billing is still audited.

@@ -8,7 +8,7 @@ So the mapping must have something there that fails. A guard is two fields that 
 | Patterns | A keyword without an index or doc values | Unindexed text passed `phrase_prefix` with no match. By the source, a pattern skips `binary`. An alias of `@words` would answer, but would compare ranges by spelling |
 | `exists` | An alias of `_index_phrase` of an empty text field, whose `existsQuery` throws | A stored, unindexed copy of `deleted` made Lucene fail, but showed in every hit under `stored_fields: *`. By the source, an alias of `_source` would break `fields: *` |
 | Which fields | Each path that a document has had, before that is written | One guard for all of `value` would miss `value.to.*`, and would fail `value.*` although a template had declared every field |
-| A scalar's name | Its guard repeats it, as in `value.city.city` | A fixed name would not match `*.city`. A plain field in the object's place could not become an object later |
+| The name | A guard repeats it, as in `value.city.@untyped.city` | A fixed name would not match `*.city`. `value.city.city` could be a real path, of which `exists` would find nothing. A plain field in the object's place could not become an object later |
 
 A right answer to `exists` would need a flag for each path in every document, and partitions that agree on which paths have one. An error needs neither, and works for documents that are already there.
 

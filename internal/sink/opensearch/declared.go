@@ -85,7 +85,7 @@ func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mappi
 	case !mapped && t.Value == tables.Text:
 		top["value"] = textField()
 	case !mapped:
-		top["value"] = untyped("", patternGuard)
+		top["value"] = untyped("", "")
 		top["value"]["dynamic"] = false
 	case value.isIndexedObject() && value.Dynamic == "" && m.Dynamic != "strict":
 		closed := object{"type": cmp.Or(value.Type, "object"), "dynamic": false}
@@ -220,7 +220,7 @@ func (m mapping) hides(scalar, kind string) bool {
 			return f.Index != nil && !*f.Index || f.Type == "binary"
 		case mapped && !f.isIndexedObject():
 			return m.hasGuards && !m.isOwn(path)
-		case m.wouldGuess(path):
+		case !mapped && m.dynamicAt(path) != "false":
 			rule := m.usersRule(path, "object")
 			if path == scalar {
 				rule = m.usersRule(path, kind)

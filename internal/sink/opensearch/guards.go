@@ -20,34 +20,38 @@ import (
 // A guard is a pair of empty fields that stand in for it there, and make those queries fail. See journal/opensearch-guards.md.
 
 const (
-	// patternGuard is a field that refuses every search. The guard of a scalar has the scalar's own name instead, which patterns may end in.
+	// patternGuard is a field that refuses every search.
 	patternGuard = "@untyped"
 	// existsGuard is an alias of the phrases of guardTarget, since OpenSearch refuses to say whether those exist.
 	existsGuard, guardTarget = "@unknown", "@nothing"
 
 	maxGuardedDepth, maxGuardedBytes = 16, 255
-	// guardShare is the part of an index's limit on fields that "value" may fill before it gets no more guards for single fields.
-	guardShare = 3
+	// guardShare is the part of an index's limit on fields that "value" may fill, without multi-fields, before new names get no guards of their own.
+	guardShare = 4
 )
 
 // ownMark is on the guard of an object that the sink has turned off, and not the user.
 var ownMark = map[string]string{"rangefeed": "untyped"}
 
-// guardFields returns the fields of a guard. An alias cannot leave a nested object, so each such scope has a target of its own.
+// guardFields returns the fields of a guard. One repeats the name of what it stands for, if given, since a pattern may end in that.
+// An alias cannot leave a nested object, so each such scope has a target of its own.
 func guardFields(scope, name string, own bool) map[string]object {
 	refusing := object{"type": "keyword", "index": false, "doc_values": false}
+	if name != "" {
+		refusing["fields"] = object{name: maps.Clone(refusing)}
+	}
 	if own {
 		refusing["meta"] = ownMark
 	}
-	return map[string]object{name: refusing, existsGuard: {"type": "alias", "path": scope + guardTarget + "._index_phrase"}}
+	return map[string]object{patternGuard: refusing, existsGuard: {"type": "alias", "path": scope + guardTarget + "._index_phrase"}}
 }
 
 func targetField() object { return object{"type": "text", "index_phrases": true} }
 
 // untyped is unindexed, with a guard.
-func untyped(scope, guardName string) object {
+func untyped(scope, name string) object {
 	definition := unindexed()
-	definition["properties"] = guardFields(scope, guardName, true)
+	definition["properties"] = guardFields(scope, name, true)
 	return definition
 }
 
@@ -56,7 +60,7 @@ func (d *Destination) guardColumns(ctx context.Context, t *tables.Table, m mappi
 	fields := object{}
 	for _, c := range t.Columns {
 		if c.Type.Kind == tables.JSONKind && !bytes.Contains(m.Properties[c.Name], []byte(existsGuard)) {
-			fields[c.Name], fields[guardTarget] = untyped("", patternGuard), targetField()
+			fields[c.Name], fields[guardTarget] = untyped("", ""), targetField()
 		}
 	}
 	if len(fields) == 0 {
@@ -76,9 +80,25 @@ func asUnguarded(t *tables.Table, err error) error {
 	return sink.Fatal(fmt.Errorf("the index %s%s has no room to note its fields without a type, which searches would pass over; raise its %s, or the limit that this names: %w", t.Index, StorageSuffix, fieldLimit, err))
 }
 
-// guardValues gives the fields of some changes their guards, before any search can find those documents.
-func (w *writer) guardValues(ctx context.Context, changes []client.Change) error {
-	var unguarded map[*tables.Table][]string
+// Write gives the fields of some changes their guards, before any search can find those documents.
+func (w *writer) Write(ctx context.Context, changes []client.Change) error {
+	unguarded, anyDynamic := w.findUnguarded(changes)
+	if err := w.guard(ctx, unguarded); err != nil {
+		return err
+	}
+	if err := w.write(ctx, changes); err != nil || !anyDynamic {
+		return err
+	}
+	// A dynamic template guards only the field that it makes, and not those within it.
+	if err := w.Flush(ctx); err != nil {
+		return err
+	}
+	return w.guard(ctx, unguarded)
+}
+
+// findUnguarded returns the scalars that may need a guard, and whether dynamic templates will decide about any.
+func (w *writer) findUnguarded(changes []client.Change) (unguarded map[*tables.Table][]string, anyDynamic bool) {
+	unguarded = map[*tables.Table][]string{}
 	for _, c := range changes {
 		t := w.d.set.Lookup(c.Key)
 		m := w.encoder.mappings[t.Name]
@@ -86,16 +106,16 @@ func (w *writer) guardValues(ctx context.Context, changes []client.Change) error
 			continue
 		}
 		eachScalarWithin(maxGuardedBytes, t, c.Value, func(path, _ string, _ bool) {
-			if m.nextGuard(path) == nil {
-				return
+			if next, dynamic := m.nextGuard(path); next != nil || dynamic {
+				unguarded[t], anyDynamic = append(unguarded[t], path), anyDynamic || dynamic
 			}
-			if unguarded == nil {
-				unguarded = map[*tables.Table][]string{}
-			}
-			unguarded[t] = append(unguarded[t], path)
 		})
 	}
-	for t, paths := range unguarded {
+	return unguarded, anyDynamic
+}
+
+func (w *writer) guard(ctx context.Context, scalars map[*tables.Table][]string) error {
+	for t, paths := range scalars {
 		m, err := w.d.addGuards(ctx, t, paths)
 		if err != nil {
 			return err
@@ -135,7 +155,7 @@ func (m *mapping) planGuards(paths []string, room int) map[string]object {
 	for _, path := range paths {
 		for {
 			m.isFull = len(m.inValue) >= room
-			next := m.nextGuard(path)
+			next, _ := m.nextGuard(path)
 			if next == nil {
 				break
 			}
@@ -150,44 +170,41 @@ func (m *mapping) planGuards(paths []string, room int) map[string]object {
 }
 
 // nextGuard returns the next fields that the mapping needs for a scalar, by their paths, or nil if it needs none.
-func (m mapping) nextGuard(scalar string) map[string]object {
+// Dynamic says that OpenSearch is to map the scalar, or an object above it, by a dynamic template, or to refuse it.
+func (m mapping) nextGuard(scalar string) (fields map[string]object, dynamic bool) {
 	var scope, parent string
 	var off bool
 	for path := range pathsTo(scalar) {
 		f, mapped := m.inValue[path]
 		switch {
 		case mapped && !f.isObject():
-			return nil
+			return nil, false
 		case mapped:
 			if parent, off = path, off || !f.isIndexedObject(); f.Type == "nested" {
 				scope = path + "."
 			}
 			continue
 		case !off && m.dynamicAt(path) != "false" && (!m.wouldGuess(path) || m.isFull || !canGuard(path) || m.hasRuleFor(path)):
-			return nil // OpenSearch gives it a type or a guard by a dynamic template, or refuses it.
+			return nil, true
 		case m.isFull || !canGuard(path):
-			return m.guardOf(parent, scope, false)
+			return m.guardOf(parent, scope), false
 		}
-		next := within(path, guardFields(scope, guardName(path, path == scalar), true))
+		next := within(path, guardFields(scope, lastName(path), true))
 		next[path] = unindexed()
-		return withTarget(scope, next)
+		return withTarget(scope, next), false
 	}
 	if !off {
-		return nil // OpenSearch refuses a scalar in the place of an object.
+		return nil, false // OpenSearch refuses a scalar in the place of an object.
 	}
-	return m.guardOf(scalar, scope, !m.isFull)
+	return m.guardOf(scalar, scope), false
 }
 
 // guardOf is nextGuard for an object that the mapping has.
-func (m mapping) guardOf(path, scope string, asScalar bool) map[string]object {
-	name, proof := guardName(path, asScalar), existsGuard
-	if asScalar {
-		proof = name
-	}
-	if _, has := m.inValue[path+"."+proof]; has {
+func (m mapping) guardOf(path, scope string) map[string]object {
+	if _, has := m.inValue[path+"."+existsGuard]; has {
 		return nil
 	}
-	return withTarget(scope, within(path, guardFields(scope, name, m.isOwn(path))))
+	return withTarget(scope, within(path, guardFields(scope, lastName(path), false)))
 }
 
 func withTarget(scope string, fields map[string]object) map[string]object {
@@ -199,14 +216,7 @@ func withTarget(scope string, fields map[string]object) map[string]object {
 
 // isOwn reports whether the sink has made an object.
 func (m mapping) isOwn(path string) bool {
-	return maps.Equal(m.inValue[path+"."+patternGuard].Meta, ownMark) || maps.Equal(m.inValue[path+"."+lastName(path)].Meta, ownMark)
-}
-
-func guardName(path string, asScalar bool) string {
-	if asScalar {
-		return lastName(path)
-	}
-	return patternGuard
+	return maps.Equal(m.inValue[path+"."+patternGuard].Meta, ownMark)
 }
 
 func within(path string, fields map[string]object) map[string]object {

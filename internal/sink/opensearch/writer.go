@@ -114,10 +114,7 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 	return w
 }
 
-func (w *writer) Write(ctx context.Context, changes []client.Change) error {
-	if err := w.guardValues(ctx, changes); err != nil {
-		return err
-	}
+func (w *writer) write(ctx context.Context, changes []client.Change) error {
 	first := 0
 	for i, c := range changes {
 		fields := w.newFields(c)
