@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,9 +10,31 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
-func TestAMovedStandbyDeclaresALossOnlyIfItWasPromotedBefore(t *testing.T) {
+// copyDirectories stops the cluster. The function that it returns has the cluster serve from copies of its directories as they are now.
+func (s *site) copyDirectories() (putBack func()) {
+	copies := s.t.TempDir()
+	s.Stop()
+	for _, n := range s.Nodes() {
+		must(s.t, os.CopyFS(filepath.Join(copies, n.Name), os.DirFS(n.Dir)))
+	}
+	return func() {
+		s.Stop()
+		for _, n := range s.Nodes() {
+			must(s.t, os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(filepath.Join(copies, n.Name))))
+		}
+		must(s.t, s.Start())
+		await(s.t, "the move", func() bool { return s.begin("restore", "--moved").Wait() == nil })
+		must(s.t, s.WaitReady(s.t.Context()))
+	}
+}
+
+func (s *site) lossesOfPromotion() []client.Loss {
+	return s.awaitStatus("the promotion", func(status *client.ClusterStatus) bool { return status.ParentID != 0 }).Losses
+}
+
+func TestAMovedStandbyNeitherHidesNorInventsALoss(t *testing.T) {
 	t.Parallel()
-	p, copies := startPair(t, cluster.Config{}, t.TempDir()), t.TempDir()
+	p := startPair(t, cluster.Config{}, t.TempDir())
 	s := p.standby
 	p.documented("sink backup")
 	p.documented("backup").succeeds()
@@ -19,21 +42,50 @@ func TestAMovedStandbyDeclaresALossOnlyIfItWasPromotedBefore(t *testing.T) {
 	follower.awaitLine("following the log")
 	p.documented("demote --to").succeeds()
 	follower.kill()
-	s.Stop()
-	for _, n := range s.Nodes() {
-		must(t, os.CopyFS(filepath.Join(copies, n.Name), os.DirFS(n.Dir)))
+	id := fmt.Sprint(s.awaitStatus("its id", func(*client.ClusterStatus) bool { return true }).ClusterID)
+	putBack := s.copyDirectories()
+	promote := func(losses int, flags ...string) {
+		t.Helper()
+		s.begin(append([]string{"promote"}, flags...)...).succeeds()
+		if got := s.lossesOfPromotion(); len(got) != losses {
+			t.Fatalf("the losses are %v, and should number %d", got, losses)
+		}
 	}
-	// The copies are the latest directories the first time, and an old backup the second.
-	for losses := range 2 {
-		s.Stop()
-		for _, n := range s.Nodes() {
-			must(t, os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(filepath.Join(copies, n.Name))))
-		}
-		must(t, s.Start())
-		await(t, "the move", func() bool { return s.begin("restore", "--moved").Wait() == nil })
-		s.begin("promote").succeeds()
-		if status := s.awaitStatus("the promotion", func(status *client.ClusterStatus) bool { return status.ParentID != 0 }); len(status.Losses) != losses {
-			t.Fatalf("the losses are %v, and should number %d", status.Losses, losses)
-		}
+
+	// Neither the copies nor the location would differ if the originals had been promoted offline.
+	putBack()
+	s.begin("promote").fails(1, "--not-promoted "+id)
+	follower = p.documented("standby")
+	follower.awaitLine("following the log")
+	p.primary.begin("demote", "--undo", "--wait", "4s").fails(1, "--not-promoted "+id)
+	follower.kill()
+	promote(0, "--not-promoted", id)
+
+	putBack() // The location now knows better than the operator.
+	promote(1, "--not-promoted", id)
+}
+
+func TestAStandbyThatIsSetBackAcrossAnOfflinePromotionDeclaresTheLoss(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, cluster.Config{}, t.TempDir())
+	s := p.standby
+	p.documented("sink backup")
+	p.documented("backup").succeeds()
+	follower := p.documented("standby")
+	follower.awaitLine("following the log")
+	follower.kill()
+	putBack := s.copyDirectories()
+	must(t, s.Start(), s.WaitReady(t.Context()))
+	s.begin("promote", "--force", "--offline").succeeds()
+	s.payOnce("lost")
+	lost := s.payOnce("lost")
+
+	putBack()
+	p.documented("standby")
+	p.documented("demote --to").succeeds()
+	s.begin("promote").fails(1, "--force")
+	s.begin("promote", "--force").succeeds()
+	if losses := s.lossesOfPromotion(); len(losses) != 1 || losses[0].From >= lost || losses[0].Until < lost {
+		t.Fatalf("the losses %v do not cover the commit at %s", losses, lost)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/archive"
@@ -61,7 +62,7 @@ func (c *Cluster) Promote(ctx context.Context, o PromoteOptions) (*Promoted, err
 		return nil, err
 	}
 	serving, err := c.awaitServing(ctx)
-	return &Promoted{serving, timestamp.TS(s.record.At), s.record.Standby.Lossless}, err
+	return &Promoted{serving, timestamp.TS(s.record.At), s.record.Standby.Lossless && !s.record.MayHaveServed()}, err
 }
 
 // takeOver gets the right to write, and fixes how much of the parent's history the standby will have.
@@ -86,8 +87,12 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 		return fmt.Errorf("%s records no finished demotion of cluster %d, so nothing was changed. Run `rangefeed demote` on that cluster or, "+
 			"if it is lost, give --force to accept the loss of its last commits", s.from, s.record.Parent.Cluster)
 	}
+	neverPromoted, err := s.checkOriginals(o, h)
+	if err != nil {
+		return err
+	}
 	s.log.Info("loading the rest of the log", "from", archive.Moment(s.reached()))
-	err := s.loadRest(ctx, timestamp.Max)
+	err = s.loadRest(ctx, timestamp.Max)
 	if final := timestamp.TS(demotion.GetTs()); demotion != nil && s.reached() == final {
 		err = nil
 	} else if demotion != nil && err == nil {
@@ -117,7 +122,18 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 		func(asked uint64) error { return s.from.Promote(ctx, s.id(), demotion, asked, o.NotPromoted) }); err != nil {
 		return err
 	}
-	return s.seal(ctx, demotion, h.Promoted == s.id())
+	return s.seal(ctx, demotion, neverPromoted)
+}
+
+// checkOriginals reports whether the standby is known never to have been promoted. One that runs on copied directories cannot
+// tell, since an offline promotion shows only on the originals. So the operator must say, or accept a loss.
+func (s *standby) checkOriginals(o PromoteOptions, h archive.Handover) (neverPromoted bool, _ error) {
+	vouched := slices.Contains(o.NotPromoted, s.id())
+	if s.record.CopiedAt != 0 && h.Promoted != s.id() && !vouched && !o.Force {
+		return false, fmt.Errorf("this standby runs on copies of its directories, and cannot tell whether their originals were promoted with --offline, so nothing was changed. "+
+			"If they never were, run this again with --not-promoted %d. Otherwise give --force, which declares the loss of their commits", s.id())
+	}
+	return vouched && h.Promoted != s.id(), nil
 }
 
 // loadRest is load, up to the end of the log.
@@ -126,16 +142,16 @@ func (s *standby) loadRest(ctx context.Context, until timestamp.TS) error {
 }
 
 // seal stops the standby from following the log any further. Its demotion is nil if the promotion is forced.
-func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin, promotedBefore bool) error {
+func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin, neverPromoted bool) error {
 	s.log.Info("promoting the standby")
 	return s.update(ctx, func(r *pb.RestoreRecord) error {
 		if r.Standby.Sealed {
 			return nil
 		}
-		r.Standby.Sealed, r.Standby.Lossless = true, demotion.GetTs() == r.At
+		r.Standby.Sealed, r.Standby.Lossless, r.Standby.NeverPromoted = true, demotion.GetTs() == r.At, neverPromoted
 		known := r.Parent
 		if r.Standby.Lossless {
-			known, r.Parent.Lengths, r.Standby.PromotedBefore = demotion, demotion.Lengths, promotedBefore
+			known, r.Parent.Lengths = demotion, demotion.Lengths
 			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks()}
 		}
 		r.Parent.Timelines, r.Parent.Consumers = archive.TimelinesUpTo(known, r.Standby.Timelines, timestamp.TS(r.At)), known.Consumers

@@ -33,7 +33,7 @@ func (c *Cluster) callRoll(ctx context.Context, o RollCall, ask func() (uint64, 
 		err := grant(asked)
 		if silent, ok := errors.AsType[archive.SilentStandbys](err); ok && late {
 			return refusal{fmt.Errorf("%w, which may have been promoted with --offline, so this cluster still takes no writes. "+
-				"If that one is still a standby, start `rangefeed standby` for it, and run this again. If it is lost, make sure that it has not been promoted, "+
+				"If that one is still a standby, start `rangefeed standby` for it, and run this again. If it is lost, or all of its directories have been moved, make sure that it has not been promoted, "+
 				"or else stop its nodes for good and give up its commits. Then run this again with --not-promoted %s",
 				silent, append(silent, o.NotPromoted...).IDs())}
 		}

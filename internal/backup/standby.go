@@ -221,7 +221,7 @@ func (s *standby) update(ctx context.Context, change func(*pb.RestoreRecord) err
 // answer lets the next note say that the standby's promotion had not begun by the handover's latest step.
 func (s *standby) answer(ctx context.Context) error {
 	steps, err := s.from.HandoverSteps(ctx)
-	if s.warnOf(err); steps <= s.answered {
+	if s.warnOf(err); steps <= s.answered || s.current().MayHaveServed() {
 		return nil
 	}
 	// Only a write proves that the record is the latest.
@@ -230,7 +230,7 @@ func (s *standby) answer(ctx context.Context) error {
 			return errSealed
 		}
 		return nil
-	}); err != nil {
+	}); err != nil || s.current().MayHaveServed() {
 		return err
 	}
 	s.answered = steps

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,21 +68,16 @@ func (s *server) noteCopiedStart(ctx context.Context) error {
 	})
 }
 
-// declareLossOfCopies runs before a store with a copied directory is admitted. A store's original disk would show that
+// mayBeCopy reports whether a store that joins may have a copied directory. A build below version 3 does not say.
+func mayBeCopy(req *pb.JoinRequest) bool {
+	return req.StoreId != 0 && (req.Copied || req.Build.Supports().Newest < version.Recorded)
+}
+
+// countCopy runs before a store that may have a copied directory is admitted. A store's original disk would show that
 // control's copies are old. But copies that can form a quorum may all be one backup, whatever the operator has called them.
-func (s *server) declareLossOfCopies(ctx context.Context, store uint64) error {
-	if err := s.quorum.Sync(ctx); err != nil {
+func (s *server) countCopy(ctx context.Context, store uint64) error {
+	if doubt, err := s.doubtsCopies(ctx); !doubt {
 		return err
-	}
-	if r := s.restore.Local().GetStandby(); r != nil && !r.Sealed && s.node.Version.Active() >= version.Recorded {
-		return nil // A standby has no commits of its own, unless it was promoted after the copy. FinishRestore sees to that.
-	}
-	timelines, known := s.oracle.Timelines()
-	since := timestamp.TS(s.roster.Local().CopiedStart.GetTs())
-	if !known {
-		return errNoTimelines
-	} else if timelines.Settled() >= since || len(s.oracle.Lineage().Unaccepted(since-1, since, nil)) > 0 {
-		return nil
 	}
 	var copies int
 	err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
@@ -94,20 +90,62 @@ func (s *server) declareLossOfCopies(ctx context.Context, store uint64) error {
 	if err != nil || 2*copies <= directory.Replicas {
 		return err
 	}
-	s.node.Log.Warn("declaring a loss, since the stores' directories are copies as well as control's; `rangefeed status` has its id")
-	return s.oracle.Declare(ctx, oracle.Break{
-		Timeline: timelines.Current(), LostFrom: timelines.Settled(), SetBack: true,
-		Cause: "control and stores were moved together, and cannot tell whether their directories were the latest",
-	})
+	return s.declareLossOfCopies(ctx, "control and stores may have been moved together, and cannot tell whether their directories were the latest")
+}
+
+// doubtsCopies reports whether control has started from copies, and since then neither has every range worked nor has a loss been declared.
+func (s *server) doubtsCopies(ctx context.Context) (bool, error) {
+	if err := s.quorum.Sync(ctx); err != nil || s.roster.Local().CopiedStart == nil {
+		return false, err
+	}
+	timelines, known := s.oracle.Timelines()
+	if !known {
+		return false, errNoTimelines
+	}
+	since := timestamp.TS(s.roster.Local().CopiedStart.Ts)
+	return timelines.Settled() < since && len(s.oracle.Lineage().Unaccepted(since-1, since, nil)) == 0, nil
+}
+
+// declareLossOfCopies gives up whatever the original directories committed after they were copied.
+// Those of a standby can have done so only if they were promoted, so it leaves the matter to its own promotion.
+func (s *server) declareLossOfCopies(ctx context.Context, cause string) error {
+	timelines, _ := s.oracle.Timelines()
+	if r := s.restore.Local().GetStandby(); r != nil && !r.Sealed && s.node.Version.Active() >= version.Recorded {
+		return s.restore.Update(ctx, func(r *pb.RestoreRecord) error {
+			r.CopiedAt = cmp.Or(r.CopiedAt, r.At)
+			return nil
+		})
+	}
+	s.node.Log.Warn("declaring a loss; `rangefeed status` has its id", "because", cause)
+	return s.oracle.Declare(ctx, oracle.Break{Timeline: timelines.Current(), LostFrom: timelines.Settled(), SetBack: true, Cause: cause})
+}
+
+// restoreMoved lets the copies serve as the cluster that they came from.
+func (s *server) restoreMoved(ctx context.Context) error {
+	doubt, err := s.doubtsCopies(ctx)
+	if doubt && !s.quorum.PeersSupport(version.Recorded) { // Such a peer would admit the stores without counting them.
+		if err = s.reachPresent(ctx); err == nil {
+			err = s.declareLossOfCopies(ctx, "control was moved while one of its nodes ran an earlier release, and cannot tell whether its directories were the latest")
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.quorum.AcceptCopies(ctx)
+}
+
+// reachPresent is for a loss that must reach up to the present, which takes an oracle that believes the clocks.
+func (s *server) reachPresent(ctx context.Context) error {
+	if err := s.oracle.Doubt(); err != nil {
+		return httpapi.Conflict("%v. Then run this again", err)
+	}
+	_, err := s.oracle.NextForNode(ctx, 1)
+	return err
 }
 
 // restoreCopied makes the copies a cluster of their own, whose parent is the one that they were copied from.
 func (s *server) restoreCopied(ctx context.Context) error {
-	// The loss must reach up to the present, so there must be an oracle that believes the clocks.
-	if err := s.oracle.Doubt(); err != nil {
-		return httpapi.Conflict("%v. Then run this again", err)
-	}
-	if _, err := s.oracle.NextForNode(ctx, 1); err != nil {
+	if err := s.reachPresent(ctx); err != nil {
 		return err
 	}
 	waiting := s.quorum.CheckCopies() != nil

@@ -137,13 +137,13 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 		if r.Standby != nil && !r.Standby.Sealed {
 			return nil, status.Error(codes.Aborted, "this cluster is a standby, whose promotion has not begun")
 		}
-		cause, setBack := causeOfLoss(r), r.Standby.GetPromotedBefore() && s.roster.Local().CopiedStart != nil
+		cause, lostFrom, setBack := causeOfLoss(r), r.At, r.MayHaveServed()
 		if setBack {
-			cause = "the standby had been promoted before, and its directories may be copies from before that"
+			cause, lostFrom = cmp.Or(cause, "the standby's directories are copies, and their originals may have been promoted"), min(r.At, r.CopiedAt)
 		}
 		if err := s.oracle.Declare(ctx, oracle.Break{
-			Timeline: req.Timeline, Parent: &pb.Ancestor{ClusterId: r.Parent.Cluster, BackupTs: r.Parent.Ts}, Inherited: r.Parent.Timelines, LostFrom: timestamp.TS(r.At),
-			Cause: cause, SetBack: setBack, HasSinks: r.Parent.Carried != nil, LostIDs: cmp.Or(req.LostIds, &pb.Period{Until: r.At}),
+			Timeline: req.Timeline, Parent: &pb.Ancestor{ClusterId: r.Parent.Cluster, BackupTs: r.Parent.Ts}, Inherited: r.Parent.Timelines, InheritedTo: timestamp.TS(r.At),
+			Cause: cause, LostFrom: timestamp.TS(lostFrom), SetBack: setBack, HasSinks: r.Parent.Carried != nil, LostIDs: cmp.Or(req.LostIds, &pb.Period{Until: r.At}),
 			Heritage: timeline.Lineage{Lineage: r.Parent.Lineage}.Heritage(timestamp.TS(r.Parent.Ts), timestamp.TS(r.At)),
 		}); err != nil {
 			return nil, unavailable(err)

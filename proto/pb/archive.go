@@ -34,6 +34,11 @@ var ErrDemoted = errors.New("this cluster has been demoted: use the one that was
 // Unfinished reports whether a restore has begun, and the cluster does not serve yet.
 func (r *RestoreRecord) Unfinished() bool { return r.GetParent() != nil && r.Finished == 0 }
 
+// MayHaveServed reports whether a standby may have been set back to before a promotion of its own.
+func (r *RestoreRecord) MayHaveServed() bool {
+	return r.GetCopiedAt() != 0 && !r.Standby.GetNeverPromoted()
+}
+
 // BackupHoldPrefix begins the names of the holds of backups and restores that are under way.
 const BackupHoldPrefix = "rangefeed-backup."
 

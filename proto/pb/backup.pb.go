@@ -1125,7 +1125,10 @@ type RestoreRecord struct {
 	// The timestamp from which the cluster serves, or 0 while it does not.
 	Finished uint64 `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
 	// Present if the cluster is or was a standby. Then at rises, and the parent's consumers are kept up to date.
-	Standby       *StandbyRecord `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby *StandbyRecord `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
+	// Unless it is 0, the standby's control and stores have gone on from copies of their directories.
+	// The originals may have been promoted, and have had commits of their own above this.
+	CopiedAt      uint64 `protobuf:"varint,8,opt,name=copied_at,json=copiedAt,proto3" json:"copied_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1210,13 @@ func (x *RestoreRecord) GetStandby() *StandbyRecord {
 		return x.Standby
 	}
 	return nil
+}
+
+func (x *RestoreRecord) GetCopiedAt() uint64 {
+	if x != nil {
+		return x.CopiedAt
+	}
+	return 0
 }
 
 type FinishRestoreRequest struct {
@@ -1354,7 +1364,7 @@ const file_backup_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"\x11\n" +
-	"\x0fProtectResponse\"\xfc\x01\n" +
+	"\x0fProtectResponse\"\x99\x02\n" +
 	"\rRestoreRecord\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x123\n" +
 	"\x06parent\x18\x02 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06parent\x12\x0e\n" +
@@ -1362,7 +1372,8 @@ const file_backup_proto_rawDesc = "" +
 	"\x04plan\x18\x04 \x01(\x06R\x04plan\x12%\n" +
 	"\x0ereplayed_files\x18\x05 \x01(\x04R\rreplayedFiles\x12\x1a\n" +
 	"\bfinished\x18\x06 \x01(\x04R\bfinished\x125\n" +
-	"\astandby\x18\a \x01(\v2\x1b.rangefeed.v1.StandbyRecordR\astandby\"}\n" +
+	"\astandby\x18\a \x01(\v2\x1b.rangefeed.v1.StandbyRecordR\astandby\x12\x1b\n" +
+	"\tcopied_at\x18\b \x01(\x04R\bcopiedAt\"}\n" +
 	"\x14FinishRestoreRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12/\n" +

@@ -106,10 +106,10 @@ type StandbyRecord struct {
 	Ids *LoadedIDs `protobuf:"bytes,10,opt,name=ids,proto3" json:"ids,omitempty"`
 	// The promotion has lowered at, since it could not read the rest of a load. The stores may then hold versions above it, until they are unloaded.
 	CutBack bool `protobuf:"varint,11,opt,name=cut_back,json=cutBack,proto3" json:"cut_back,omitempty"`
-	// The location had recorded this standby's promotion before the command that sealed it, so it may have served already.
-	PromotedBefore bool `protobuf:"varint,12,opt,name=promoted_before,json=promotedBefore,proto3" json:"promoted_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The operator has said that the standby was never promoted before, and the location agrees. See RestoreRecord.copied_at.
+	NeverPromoted bool `protobuf:"varint,13,opt,name=never_promoted,json=neverPromoted,proto3" json:"never_promoted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyRecord) Reset() {
@@ -219,9 +219,9 @@ func (x *StandbyRecord) GetCutBack() bool {
 	return false
 }
 
-func (x *StandbyRecord) GetPromotedBefore() bool {
+func (x *StandbyRecord) GetNeverPromoted() bool {
 	if x != nil {
-		return x.PromotedBefore
+		return x.NeverPromoted
 	}
 	return false
 }
@@ -566,7 +566,7 @@ var File_standby_proto protoreflect.FileDescriptor
 
 const file_standby_proto_rawDesc = "" +
 	"\n" +
-	"\rstandby.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\"\xb8\x03\n" +
+	"\rstandby.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\"\xb6\x03\n" +
 	"\rStandbyRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1f\n" +
@@ -580,8 +580,8 @@ const file_standby_proto_rawDesc = "" +
 	"\blossless\x18\t \x01(\bR\blossless\x12)\n" +
 	"\x03ids\x18\n" +
 	" \x01(\v2\x17.rangefeed.v1.LoadedIDsR\x03ids\x12\x19\n" +
-	"\bcut_back\x18\v \x01(\bR\acutBack\x12'\n" +
-	"\x0fpromoted_before\x18\f \x01(\bR\x0epromotedBefore\"g\n" +
+	"\bcut_back\x18\v \x01(\bR\acutBack\x12%\n" +
+	"\x0enever_promoted\x18\r \x01(\bR\rneverPromoted\"g\n" +
 	"\tLoadedIDs\x12\x1a\n" +
 	"\bsearched\x18\x01 \x01(\x04R\bsearched\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12(\n" +

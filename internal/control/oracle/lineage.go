@@ -23,8 +23,9 @@ type Break struct {
 	// Cause, if set, declares that commits above LostFrom may be lost, and says what happened.
 	Cause    string
 	LostFrom timestamp.TS
-	// Inherited, if set, are the timelines of a parent whose history up to LostFrom has been loaded into this cluster.
-	Inherited timeline.Chain
+	// Inherited, if set, are the timelines of a parent whose history up to InheritedTo has been loaded into this cluster.
+	Inherited   timeline.Chain
+	InheritedTo timestamp.TS
 	// Heritage is what that parent passes on of its lineage.
 	Heritage *pb.Lineage
 	// HasSinks says that control has the parent's last record of the sinks. Any other new parent makes that record unknown.
@@ -92,7 +93,7 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 			// A capture node that has yet to hear of the demotion hands out no checkpoint above the ceiling.
 			lineage = lineage.Demoted(b.Demote, max(timelines.Ceiling(), end))
 		}
-		inheritedTo := b.LostFrom
+		inheritedTo := b.InheritedTo
 		if b.Rebuilt != nil {
 			lineage, inheritedTo, r.RevisionBase = b.Rebuilt.Lineage, end, b.Rebuilt.Revision+1
 		}
