@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -77,9 +78,17 @@ func (c *Client) Ack(ctx context.Context, name string, ts Timestamp) error {
 	return c.ack(ctx, name, ts, nil)
 }
 
+func (c *Client) noteLoaded(name, history string) {
+	if at, _ := timeline.Parse(history); at.Loaded != 0 {
+		c.loaded.Store(name, at.Loaded)
+	}
+}
+
 func (c *Client) ack(ctx context.Context, name string, ts Timestamp, by *pb.SinkRun) error {
+	noted, _ := c.loaded.Load(name)
+	loaded, _ := noted.(Timestamp)
 	return counted(func(deletions uint64) error {
-		_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Deletions: &deletions, By: by})
+		_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Deletions: &deletions, By: by, Loaded: uint64(loaded)})
 		return err
 	})
 }

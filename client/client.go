@@ -90,6 +90,7 @@ type Client struct {
 	cfg       Config
 	plainDial bool     // cfg.Dial is ours.
 	traffic   sync.Map // A *traffic for each address.
+	loaded    sync.Map // For each consumer that has read a snapshot whole, the Timestamp that says so in its acknowledgements.
 	ownConns  *semaphore.Weighted
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64

@@ -36,6 +36,8 @@ type Reader struct {
 	done        chan struct{}
 	nodes       atomic.Pointer[[]string]
 	reconnects  atomic.Int64
+	// noteLoaded, unless it is nil, awaits the history of the first whole checkpoint.
+	noteLoaded func(history string)
 }
 
 // Read starts a feed, which lasts until ctx ends or the Reader is closed. It
@@ -61,6 +63,9 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 		relayed = &relay{hold: o.Relay, maxEarly: c.cfg.MaxEarlyChanges}
 	}
 	r := &Reader{order: o.Order, relayed: relayed != nil, place: at, batches: make(chan Batch, relayed.readAhead()), cancel: cancel, done: make(chan struct{})}
+	if o.Consumer != "" && !r.relayed {
+		r.noteLoaded = func(history string) { c.noteLoaded(o.Consumer, history) }
+	}
 	f := &follower{reader: r, client: c, req: req, relay: relayed, retry: retrier{client: c}, silence: c.cfg.Silence}
 	conn, err := f.connect(ctx)
 	if err != nil {
@@ -127,6 +132,10 @@ func (r *Reader) receive(ctx context.Context) (Batch, error) {
 			return Batch{}, r.err
 		}
 		r.place.begin(b)
+		if c := b.Checkpoint; c != nil && !c.Partial && r.noteLoaded != nil {
+			r.noteLoaded(c.History)
+			r.noteLoaded = nil
+		}
 		return b, nil
 	case <-ctx.Done():
 		return Batch{}, causeOf(ctx)

@@ -64,7 +64,7 @@ func TestLateAcknowledgementOfASupersededSinkMovesNoHold(t *testing.T) {
 		t.Helper()
 		now := must(link.Timestamp(ctx))(t)
 		for _, name := range names {
-			must(link.AckBy(ctx, name, now, by, nil))(t)
+			must(link.AckBy(ctx, name, now, 0, by, nil))(t)
 			if at := must(link.Consumer(ctx, name))(t).Ts; moves && at != uint64(now) || !moves && at != uint64(backup) {
 				t.Errorf("after %v acknowledged %d, %s is at %d, and the backup at %d", by, now, name, at, backup)
 			}

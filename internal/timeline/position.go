@@ -30,6 +30,9 @@ type Position struct {
 
 	// Partial says that the position was handed out amid a rolling snapshot, whose reader may still lack rows. It needs cluster version 3.
 	Partial bool
+	// Loaded, unless it is 0, says that the reader has had every row of the snapshot that gave its name this mark.
+	// It is left out once TS has passed it, and needs cluster version 3.
+	Loaded timestamp.TS
 }
 
 // inLooseEnd reports whether the position's timeline had ended when it was handed out, at or above TS, and had not
@@ -43,8 +46,8 @@ type Window struct {
 	Sum  change.Sum
 }
 
-// A partial position differs only in its first byte, so that no earlier build takes it for a whole one.
-const format, partialFormat = 2, 2 | 1<<6
+// A partial position differs only in its first byte, so that no earlier build takes it for a whole one. A loaded one has Loaded after Mark.
+const format, partialFormat, loadedFormat = 2, 2 | 1<<6, 2 | 1<<5
 
 // ErrMalformed says that a string is not a history that this version can read.
 var ErrMalformed = errors.New("not a history that a capture node has handed out")
@@ -55,12 +58,17 @@ func (p Position) String() string {
 	b := append(make([]byte, 0, 160), format)
 	if p.Partial {
 		b[0] = partialFormat
+	} else if p.Loaded != 0 && p.Loaded >= p.TS {
+		b[0] = loadedFormat
 	}
 	b = binary.BigEndian.AppendUint64(b, p.Cluster)
 	b = binary.BigEndian.AppendUint64(b, p.Timeline)
 	b = binary.BigEndian.AppendUint64(b, uint64(p.TS))
 	b = binary.AppendUvarint(b, uint64(p.TS-p.Settled))
 	b = binary.AppendUvarint(b, uint64(p.TS-p.Mark))
+	if b[0] == loadedFormat {
+		b = binary.AppendUvarint(b, uint64(p.Loaded-p.TS))
+	}
 	b = appendCounted(b, []byte(p.Keys))
 	if p.Keys != "" {
 		for _, w := range [...]Window{p.Older, p.Newer} {
@@ -79,13 +87,17 @@ func (p Position) String() string {
 func Parse(history string) (Position, error) {
 	b, err := base64.RawURLEncoding.Strict().DecodeString(history)
 	end := len(b) - crc32.Size
-	if err != nil || end < 1 || b[0] != format && b[0] != partialFormat || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+	if err != nil || end < 1 || b[0] != format && b[0] != partialFormat && b[0] != loadedFormat || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return Position{}, ErrMalformed
 	}
 	d := decoder{rest: b[1:end]}
 	p := Position{Cluster: d.fixed(), Timeline: d.fixed(), TS: timestamp.TS(d.fixed()), Partial: b[0] == partialFormat}
 	p.Settled = d.below(p.TS)
 	p.Mark = d.below(p.TS)
+	if b[0] == loadedFormat {
+		p.Loaded = p.TS + timestamp.TS(d.varying())
+		d.failed = d.failed || p.Loaded < max(p.TS, 1)
+	}
 	p.Keys = Keys(d.counted())
 	if p.Keys != "" {
 		for _, w := range [...]*Window{&p.Older, &p.Newer} {

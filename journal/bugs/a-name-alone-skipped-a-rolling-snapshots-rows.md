@@ -20,4 +20,16 @@ The refusal also failed the fault runs, whose roaming consumers share one name. 
 That is weaker than before, since a mark that never cleared would pass the fault runs. Only the conformance tests would catch that.
 
 A tester of this fix found that Python's `feed.ack()` acknowledged `from` amid a rolling snapshot, which cleared the mark. It now waits for a checkpoint.
-A program that itself acknowledges the snapshot's timestamp still clears the mark, since that is how a reader says that it has all the rows.
+
+## An acknowledgement from before the snapshot
+
+The same tester showed that a repeat of the name's last acknowledgement cleared the mark too. An old name's snapshot starts at that very timestamp, so the repeat and the true acknowledgement were the same request.
+We had thought that this could not be helped. An earlier reader's acknowledgement that arrives late has the same effect, at any timestamp up to the request for the snapshot.
+
+**Fix.** An old name's mark is now the time of the request, which no earlier feed can have passed. A whole checkpoint at or below it has the mark in its history, and its acknowledgement clears just that mark, and not a later snapshot's.
+That also cures the opposite fault, in which a second snapshot ended below the first one's mark and left the name refused.
+The history carries the proof so that the Python and Java readers, which send it anyway, need no change. To have the node note that it has sent the last row would not do, since a small table fits in the socket's buffers.
+
+**Cost.** A bare acknowledgement of such an early checkpoint no longer lets the name resume. The next checkpoint of the present does.
+
+The refusal now names the mark, so the checker is strict again: no confirmed acknowledgement may lie above the mark, and a snapshot must have been open late enough to have set it.

@@ -1461,7 +1461,9 @@ type FeedAckRequest struct {
 	// arrives late can then undo no deletion, nor anything that followed one.
 	Deletions *uint64 `protobuf:"varint,3,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	// Set by a sink that owns its destination.
-	By            *SinkRun `protobuf:"bytes,140,opt,name=by,proto3" json:"by,omitempty"`
+	By *SinkRun `protobuf:"bytes,140,opt,name=by,proto3" json:"by,omitempty"`
+	// What the history of a checkpoint after the last row of a snapshot says of that snapshot, or 0.
+	Loaded        uint64 `protobuf:"varint,160,opt,name=loaded,proto3" json:"loaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1524,13 @@ func (x *FeedAckRequest) GetBy() *SinkRun {
 		return x.By
 	}
 	return nil
+}
+
+func (x *FeedAckRequest) GetLoaded() uint64 {
+	if x != nil {
+		return x.Loaded
+	}
+	return 0
 }
 
 type FeedConsumerName struct {
@@ -1893,12 +1902,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x04 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x12\n" +
 	"\x04kept\x18\x05 \x01(\bR\x04kept\x12\x1f\n" +
 	"\vaccept_loss\x18\x06 \x03(\tR\n" +
-	"acceptLoss\"\x8d\x01\n" +
+	"acceptLoss\"\xa6\x01\n" +
 	"\x0eFeedAckRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12!\n" +
 	"\tdeletions\x18\x03 \x01(\x04H\x00R\tdeletions\x88\x01\x01\x12&\n" +
-	"\x02by\x18\x8c\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x02byB\f\n" +
+	"\x02by\x18\x8c\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x02by\x12\x17\n" +
+	"\x06loaded\x18\xa0\x01 \x01(\x04R\x06loadedB\f\n" +
 	"\n" +
 	"_deletions\"W\n" +
 	"\x10FeedConsumerName\x12\x12\n" +

@@ -47,7 +47,7 @@ func (s *Server) askAbout(ctx context.Context, name string, ask func(context.Con
 	})
 }
 
-func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS, by *pb.SinkRun, deletions *uint64) (c *pb.FeedConsumer, err error) {
+func (s *Server) ack(ctx context.Context, name string, ts, loaded timestamp.TS, by *pb.SinkRun, deletions *uint64) (c *pb.FeedConsumer, err error) {
 	if by != nil {
 		if err := node.CheckConsumer(ctx, by.Name); err != nil {
 			return nil, err
@@ -61,7 +61,7 @@ func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS, by *pb.S
 		if ts > now {
 			return httpapi.BadRequest("ts (%s) is ahead of the oracle (%s)", ts, now)
 		}
-		hold, err := s.cfg.Control.AckBy(ctx, name, ts, by, deletions)
+		hold, err := s.cfg.Control.AckBy(ctx, name, ts, loaded, by, deletions)
 		c = describeConsumer(hold, now)
 		return err
 	})

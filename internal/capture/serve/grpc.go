@@ -259,7 +259,7 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 }
 
 func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {
-	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()), m.By, m.Deletions)
+	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()), timestamp.TS(m.GetLoaded()), m.By, m.Deletions)
 	return c, grpcError(err)
 }
 

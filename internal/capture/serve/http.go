@@ -12,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -207,7 +208,8 @@ func (s *Server) postAck(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	c, err := s.ack(r.Context(), r.PathValue("name"), ts, nil, deletions)
+	at, _ := timeline.Parse(history) // One that was given has been checked.
+	c, err := s.ack(r.Context(), r.PathValue("name"), ts, at.Loaded, nil, deletions)
 	if err == nil {
 		httpapi.WriteJSON(w, consumerJSON(c))
 	}

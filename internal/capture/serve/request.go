@@ -59,6 +59,8 @@ type request struct {
 	// Once it is admitted: the timeline in which it was, and the position of From.
 	timeline uint64
 	start    timeline.Position
+	// loaded is for the positions of its whole checkpoints.
+	loaded timestamp.TS
 }
 
 func (r *request) evidenceKeys() timeline.Keys { return timeline.KeysOf(r.Keys, r.Partition) }
@@ -234,29 +236,28 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	if err := s.checkLosses(r); err != nil {
 		return err
 	}
-	return s.startConsumer(ctx, r, hold, horizon)
+	return s.startConsumer(ctx, r, hold, horizon, now)
 }
 
 // startConsumer records where a consumer with no acknowledgement starts, before
 // anything is sent to it. If it then restarts without a from it starts there
 // again, and not at a later present with the changes in between skipped.
 // It also records whose the name is, and holds history for one that has been left behind.
-func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, horizon timestamp.TS) error {
+func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, horizon, now timestamp.TS) error {
 	r.newConsumer = r.consumer != "" && (hold == nil || hold.Provisional)
 	at := timestamp.TS(hold.GetTs())
 	recorded := hold.GetOwner() != 0 && at >= horizon && (!hold.Provisional || at <= r.From)
-	claim := &pb.Claim{Owner: r.owner(), Resumes: !r.hasFrom}
-	if r.snapshot && !r.sink && r.From > 0 {
-		claim.PartialThrough = 1 // Any acknowledgement will do, since a plain snapshot has no partial checkpoints.
-		if r.rolling {
-			claim.PartialThrough = uint64(r.From - 1) // A checkpoint at From itself is whole.
-		}
-		recorded = recorded && hold.PartialThrough >= claim.PartialThrough
-	}
-	if r.consumer == "" || r.headOnly || r.forMerge || recorded {
+	if r.consumer == "" || r.headOnly || r.forMerge {
 		return nil
 	}
-	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, claim, r.deletions)
+	claim := &pb.Claim{Owner: r.owner(), Resumes: !r.hasFrom, PartialThrough: uint64(r.snapshotMark(hold, now))}
+	var err error
+	if !recorded || hold.PartialThrough < claim.PartialThrough {
+		hold, err = s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, claim, r.deletions)
+	}
+	if r.snapshot {
+		r.loaded = timestamp.TS(hold.GetPartialThrough())
+	}
 	if refused, _ := errors.AsType[*uplink.RefusedError](err); refused != nil && refused.Code == codes.FailedPrecondition {
 		return nameTaken(refused.Message)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -59,6 +60,31 @@ func (r *request) skipsRows() bool {
 var errSkipsRows = httpapi.Conflict("this history is from the middle of a rolling snapshot, so changes alone would leave rows missing. " +
 	"Resume the snapshot, from the reader's own history or with snapshot_resume, or ask for a rolling snapshot again. If you need no more rows, leave history out")
 
+// snapshotMark returns up to where an acknowledgement does not show that the reader has the rows that r asks for, or 0.
+// An earlier feed of the name may have had any checkpoint before now, and its acknowledgement may be repeated or arrive late.
+func (r *request) snapshotMark(hold *pb.Hold, now timestamp.TS) timestamp.TS {
+	switch resumed := len(r.snapshotAfter) > 0 || r.snapshotResume != ""; {
+	case !r.snapshot || r.sink || r.From == 0:
+		return 0
+	case hold == nil || resumed && hold.LacksRows():
+		return r.From - 1 // A checkpoint at From itself is whole.
+	}
+	return now - 1
+}
+
+// withLoaded returns a checkpoint's history, with the proof that lets its acknowledgement clear the name's mark although it is not above that.
+func (f *feed) withLoaded(c *client.Checkpoint) string {
+	if c.Partial || c.TS > f.req.loaded || f.node.Version.Active() < version.Recorded {
+		return c.History
+	}
+	p, err := timeline.Parse(c.History)
+	if err != nil {
+		return c.History
+	}
+	p.Loaded = f.req.loaded
+	return p.String()
+}
+
 // notePartial tells control of the partial checkpoints that a named consumer is about to get, and so before it can acknowledge one.
 // A sink never resumes by its name.
 func (s *rolling) notePartial(ctx context.Context) error {
@@ -76,6 +102,7 @@ func (s *rolling) notePartial(ctx context.Context) error {
 }
 
 func snapshotUnfinished(h *pb.Hold) *httpapi.Error {
-	return httpapi.Conflict("consumer %q began a snapshot, and has acknowledged no checkpoint after its last row, so changes alone would leave rows missing. "+
-		"Resume it from its saved position, or ask for a snapshot again. If it needs no more rows, give from=%d", h.Name, h.Ts)
+	return httpapi.Conflict("consumer %q began a snapshot, and no acknowledgement shows that it has had the last row, so changes alone could leave rows missing. "+
+		"Resume it from its saved position, or ask for a snapshot again. Then acknowledge a whole checkpoint with its history, or any checkpoint above %d. "+
+		"If it needs no more rows, give from=%d", h.Name, h.PartialThrough, h.Ts)
 }

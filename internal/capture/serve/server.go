@@ -43,7 +43,7 @@ type Control interface {
 	Timestamp(context.Context) (timestamp.TS, error)
 	Checked(context.Context, timestamp.TS) (timestamp.TS, error)
 	Horizon(context.Context) (timestamp.TS, error)
-	AckBy(ctx context.Context, name string, ts timestamp.TS, by *pb.SinkRun, deletions *uint64) (*pb.Hold, error)
+	AckBy(ctx context.Context, name string, ts, loaded timestamp.TS, by *pb.SinkRun, deletions *uint64) (*pb.Hold, error)
 	StartConsumer(ctx context.Context, name string, ts timestamp.TS, claim *pb.Claim, deletions *uint64) (*pb.Hold, error)
 	Consumer(ctx context.Context, name string) (*pb.Hold, error)
 	Consumers(context.Context) ([]*pb.Hold, error)

@@ -136,7 +136,7 @@ func (w *world) holdLocked(name string) (*pb.Hold, error) {
 	return &pb.Hold{Name: name, Ts: uint64(ts), Expires: uint64(ts.Add(time.Hour))}, nil
 }
 
-func (w *world) AckBy(ctx context.Context, name string, ts timestamp.TS, _ *pb.SinkRun, _ *uint64) (*pb.Hold, error) {
+func (w *world) AckBy(ctx context.Context, name string, ts, _ timestamp.TS, _ *pb.SinkRun, _ *uint64) (*pb.Hold, error) {
 	return control(ctx, w, func() (*pb.Hold, error) {
 		if ts < w.horizon {
 			return nil, &timestamp.TooOldError{TS: ts, Horizon: w.horizon}

@@ -195,10 +195,21 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 	return timestamp.TS(h.Ts), true, nil
 }
 
-// NotePartial records that a consumer's checkpoints up to some timestamp may lack rows of a rolling snapshot.
+// NotePartial records that a consumer's acknowledgements up to some timestamp, and all that it has made, may come without the rows of its snapshot.
 func NotePartial(r *pb.HorizonRecord, name string, claim *pb.Claim) {
-	if h := Find(r, name); h != nil {
-		h.PartialThrough, h.SnapshotBegan = max(h.PartialThrough, claim.GetPartialThrough()), cmp.Or(claim.GetSnapshotBegan(), h.SnapshotBegan)
+	if h := Find(r, name); h != nil && claim.GetPartialThrough() != 0 {
+		h.PartialThrough, h.SnapshotBegan = max(h.PartialThrough, claim.PartialThrough), cmp.Or(claim.SnapshotBegan, h.SnapshotBegan)
+		if !h.Provisional {
+			h.PartialThrough = max(h.PartialThrough, h.Ts)
+		}
+	}
+}
+
+// NoteLoaded follows the acknowledgement of a checkpoint that came after the last row of a snapshot, which had given the name that mark.
+// It says nothing of a later snapshot. Nor may the name resume beyond that checkpoint, where an earlier reader has left it.
+func NoteLoaded(r *pb.HorizonRecord, name string, ts timestamp.TS, mark uint64) {
+	if h := Find(r, name); h != nil && h.PartialThrough <= mark && h.Ts == uint64(ts) {
+		h.PartialThrough = 0
 	}
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -163,6 +164,8 @@ var badHistories = []struct {
 	{"resume-exact", "a change just after it is not", edit(resumed, 0, 1)},
 	{"resume-exact", "the server starts elsewhere", func(x *h.History) { x.Conns[resumed].From = 26 }},
 	{"resume-exact", "a resume at the horizon is refused", func(x *h.History) { x.Conns[refused].Resume = 30 }},
+	{"resume-exact", "a name stays refused after an acknowledgement above its mark", refusedForASnapshot(39)},
+	{"resume-exact", "a name is refused for a mark that none of its snapshots has set", refusedForASnapshot(51)},
 	{"resume-exact", "a good request is rejected", func(x *h.History) { x.Conns[refused].Ending = h.Rejected }},
 	{"resume-exact", "an acknowledgement is forgotten", func(x *h.History) { x.Conns[named].From = 35 }},
 	{"resume-exact", "a snapshot passes over a hold that stands", func(x *h.History) { x.Conns[named].From, x.Conns[named].Snapshot = 50, true }},
@@ -331,6 +334,23 @@ func TestUnsettledTransactionsMayGoEitherWay(t *testing.T) {
 	report := Run(Options{}, hist)
 	if report.Err() != nil || report.Unsettled != 2 || report.Committed != 4 {
 		t.Fatal(report)
+	}
+}
+
+// refusedForASnapshot refuses the named connection, which has acknowledged 40 and whose snapshot had ended before 50.
+func refusedForASnapshot(mark int) func(*h.History) {
+	return func(x *h.History) {
+		x.Conns[snapshot].Consumer, x.Conns[snapshot].Interval = "c", when(32, 49)
+		c := &x.Conns[named]
+		c.Accepted, c.Ending, c.Error = false, h.Rejected, fmt.Sprint("it began a snapshot; acknowledge any checkpoint above ", mark)
+	}
+}
+
+func TestANameMayBeRefusedUntilItHasPassedItsSnapshotsMark(t *testing.T) {
+	hist := good()
+	refusedForASnapshot(40)(hist)
+	if err := Run(Options{}, hist).Err(); err != nil {
+		t.Fatal(err)
 	}
 }
 

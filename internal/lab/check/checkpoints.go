@@ -1,9 +1,10 @@
 package check
 
 import (
+	"regexp"
 	"slices"
 	"sort"
-	"strings"
+	"strconv"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
@@ -68,11 +69,22 @@ func checkpointsIncrease(w *world, r *Result) {
 	}
 }
 
-// mayLackRows reports whether a connection by name alone was refused for a snapshot that had been asked for under that name.
+// refusedMark finds which acknowledgements would have shown that a name has the rows of its snapshot.
+var refusedMark = regexp.MustCompile(`began a snapshot.* any checkpoint above (\d+)`)
+
+// mayLackRows reports whether a connection by name alone was rightly refused. No acknowledgement may have passed the
+// refusal's mark, and a snapshot under that name must have been open late enough to have set it.
 func (w *world) mayLackRows(c *conn) bool {
-	byName := c.Consumer != "" && c.Resume == 0 && !c.Snapshot
-	return byName && strings.Contains(c.Error, "began a snapshot") && slices.ContainsFunc(w.conns, func(other *conn) bool {
-		return other.Consumer == c.Consumer && other.Snapshot && other.Call < c.Return
+	found := refusedMark.FindStringSubmatch(c.Error)
+	if found == nil || c.Consumer == "" || c.Resume != 0 || c.Snapshot {
+		return false
+	}
+	mark, err := strconv.ParseUint(found[1], 10, 64)
+	acknowledged, _, _ := c.allowedStart()
+	return err == nil && acknowledged <= history.TS(mark) && slices.ContainsFunc(w.conns, func(other *conn) bool {
+		answered := other.Accepted && other.Node != history.GoClient // Any other request may arrive at any time.
+		endedEarlier := func(s history.Stamp) bool { return answered && s.Call > other.Return && s.TS < history.TS(mark) }
+		return other.Consumer == c.Consumer && other.Snapshot && other.Call < c.Return && !slices.ContainsFunc(other.history.Stamps, endedEarlier)
 	})
 }
 

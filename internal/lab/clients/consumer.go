@@ -164,7 +164,7 @@ func (c *consumer) connect(ctx context.Context) history.Conn {
 	}
 	var err error
 	if c.library {
-		conn.Node = "the Go client"
+		conn.Node = history.GoClient
 		err = c.w.readLibrary(ctx, &conn, receive)
 	} else {
 		if conn.Node == "" {

@@ -92,8 +92,12 @@ func TestASnapshotUnderANameThatWasLeftBehindIsHeld(t *testing.T) {
 	// Its reader may have stopped amid the rows, so the name resumes only from an acknowledgement.
 	s.call(s.capture, "GET /v1/feed?consumer=mirror").is(410)
 	s.call(s.capture, `POST /v1/consumers/mirror/ack {"ts":"%d"}`, snapshot.from).is(200)
-	if f := s.feed("consumer=mirror"); f.from != snapshot.from {
-		t.Errorf("it resumes from %d, and the snapshot was of %d", f.from, snapshot.from)
+	// That says nothing of the later snapshot's rows.
+	s.call(s.capture, "GET /v1/feed?consumer=mirror").names(409, fmt.Sprint("give from=", snapshot.from))
+	whole := snapshot.position(s.commit("load/3", "c")).TS
+	s.call(s.capture, `POST /v1/consumers/mirror/ack {"ts":"%d"}`, whole).is(200)
+	if f := s.feed("consumer=mirror"); f.from != whole {
+		t.Errorf("it resumes from %d, and has acknowledged %d", f.from, whole)
 	}
 }
 

@@ -31,7 +31,7 @@ func TestANameAloneDoesNotResumeARollingSnapshot(t *testing.T) {
 	at.Until, at.Next = uint64(s.now()), nil
 	second := must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Rolling: true, From: new(first.From()), SnapshotResume: at.Text()}))
 	defer second.Close()
-	for partial := 0; ; {
+	for partial, lastAsked := 0, client.Timestamp(0); ; {
 		c := must(second.Next(s.context())).Checkpoint
 		if c == nil {
 			continue
@@ -40,6 +40,8 @@ func TestANameAloneDoesNotResumeARollingSnapshot(t *testing.T) {
 		if !c.Partial {
 			if partial == 0 {
 				t.Fatal("no checkpoint was partial")
+			} else if c.TS < lastAsked { // That snapshot has not been read.
+				continue
 			}
 			break
 		}
@@ -47,6 +49,7 @@ func TestANameAloneDoesNotResumeARollingSnapshot(t *testing.T) {
 		byName().names(409, "began a snapshot")
 		must(feed.Read(t.Context(), client.Options{Consumer: "mirror", From: &c.TS})).Close()
 		must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Rolling: true, Until: &c.TS})).Close()
+		lastAsked = client.Timestamp(s.now())
 	}
 	must(feed.Read(t.Context(), client.Options{Consumer: "mirror"})).Close()
 }
@@ -58,11 +61,37 @@ func TestAnOldNameAloneResumesOnlyOnceItHasAcknowledgedItsNewSnapshot(t *testing
 	s.commit("load/1", "booked")
 	at := client.Timestamp(s.now())
 	s.must(feed.Ack(t.Context(), "mirror", at))
-	for _, rolling := range []bool{true, false} {
-		snapshot := must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Snapshot: true, Rolling: rolling, Until: &at}))
-		snapshot.Close()
+	refused := func() {
+		t.Helper()
 		s.call(s.capture, "GET /v1/feed?consumer=mirror&until=%d", s.now()).names(409, "began a snapshot")
-		s.must(feed.Ack(t.Context(), "mirror", at))
+	}
+	for _, rolling := range []bool{true, false} {
+		late := client.Timestamp(s.now())
+		o := client.Options{Consumer: "mirror", Snapshot: true, Rolling: rolling, Until: &late}
+		must(feed.Read(t.Context(), o)).Close()
+		refused()
+		for _, earlier := range []client.Timestamp{at, late} { // The second time, these carry the proof of the first snapshot.
+			s.must(feed.Ack(t.Context(), "mirror", earlier))
+			refused()
+		}
+		at = late
+		whole := readWhole(s, must(feed.Read(t.Context(), o)))
+		refused()
+		if rolling {
+			s.must(feed.Ack(t.Context(), "mirror", whole.TS))
+		} else {
+			s.call(s.capture, `POST /v1/consumers/mirror/ack {"ts":"%d","history":%q}`, whole.TS, whole.History).is(200)
+		}
 		must(feed.Read(t.Context(), client.Options{Consumer: "mirror"})).Close()
+	}
+}
+
+// readWhole returns the checkpoint that ends a snapshot.
+func readWhole(s site, snapshot *client.Reader) *client.Checkpoint {
+	defer snapshot.Close()
+	for {
+		if c := must(snapshot.Next(s.context())).Checkpoint; c != nil && !c.Partial {
+			return c
+		}
 	}
 }

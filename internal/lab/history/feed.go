@@ -165,3 +165,6 @@ func Sum(ts TS, op byte, key, value []byte) uint64 {
 	b = binary.BigEndian.AppendUint32(b, uint32(len(key)))
 	return xxhash.Sum64(append(append(b, key...), value...))
 }
+
+// GoClient is the Node of a Conn that the Go client has read, through any number of requests.
+const GoClient = "the Go client"
