@@ -14,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -76,11 +77,12 @@ func mayBeCopy(req *pb.JoinRequest) bool {
 // countCopy runs before a store that may have a copied directory is admitted. A store's original disk would show that
 // control's copies are old. But copies that can form a quorum may all be one backup, whatever the operator has called them.
 func (s *server) countCopy(ctx context.Context, store uint64) error {
-	if doubt, err := s.doubtsCopies(ctx); !doubt {
+	doubted, err := s.doubtedCopies(ctx)
+	if doubted == nil {
 		return err
 	}
 	var copies int
-	err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+	err = s.roster.Update(ctx, func(r *pb.RosterRecord) error {
 		if !slices.Contains(r.CopiedStart.Stores, store) {
 			r.CopiedStart.Stores = append(r.CopiedStart.Stores, store)
 		}
@@ -90,26 +92,27 @@ func (s *server) countCopy(ctx context.Context, store uint64) error {
 	if err != nil || 2*copies <= directory.Replicas {
 		return err
 	}
-	return s.declareLossOfCopies(ctx, "control and stores may have been moved together, and cannot tell whether their directories were the latest")
+	return s.declareLossOfCopies(ctx, doubted, "control and stores may have been moved together, and cannot tell whether their directories were the latest")
 }
 
-// doubtsCopies reports whether control has started from copies, and since then neither has every range worked nor has a loss been declared.
-func (s *server) doubtsCopies(ctx context.Context) (bool, error) {
+// doubtedCopies returns the timelines if control has started from copies, and since then neither has every range worked nor has a loss been declared.
+func (s *server) doubtedCopies(ctx context.Context) (timeline.Chain, error) {
 	if err := s.quorum.Sync(ctx); err != nil || s.roster.Local().CopiedStart == nil {
-		return false, err
+		return nil, err
 	}
 	timelines, known := s.oracle.Timelines()
-	if !known {
-		return false, errNoTimelines
-	}
 	since := timestamp.TS(s.roster.Local().CopiedStart.Ts)
-	return timelines.Settled() < since && len(s.oracle.Lineage().Unaccepted(since-1, since, nil)) == 0, nil
+	if !known {
+		return nil, errNoTimelines
+	} else if timelines.Settled() >= since || len(s.oracle.Lineage().Unaccepted(since-1, since, nil)) > 0 {
+		return nil, nil
+	}
+	return timelines, nil
 }
 
 // declareLossOfCopies gives up whatever the original directories committed after they were copied.
 // Those of a standby can have done so only if they were promoted, so it leaves the matter to its own promotion.
-func (s *server) declareLossOfCopies(ctx context.Context, cause string) error {
-	timelines, _ := s.oracle.Timelines()
+func (s *server) declareLossOfCopies(ctx context.Context, timelines timeline.Chain, cause string) error {
 	if r := s.restore.Local().GetStandby(); r != nil && !r.Sealed && s.node.Version.Active() >= version.Recorded {
 		return s.restore.Update(ctx, func(r *pb.RestoreRecord) error {
 			r.CopiedAt = cmp.Or(r.CopiedAt, r.At)
@@ -122,10 +125,10 @@ func (s *server) declareLossOfCopies(ctx context.Context, cause string) error {
 
 // restoreMoved lets the copies serve as the cluster that they came from.
 func (s *server) restoreMoved(ctx context.Context) error {
-	doubt, err := s.doubtsCopies(ctx)
-	if doubt && !s.quorum.PeersSupport(version.Recorded) { // Such a peer would admit the stores without counting them.
+	doubted, err := s.doubtedCopies(ctx)
+	if doubted != nil && !s.quorum.PeersSupport(version.Recorded) { // Such a peer would admit the stores without counting them.
 		if err = s.reachPresent(ctx); err == nil {
-			err = s.declareLossOfCopies(ctx, "control was moved while one of its nodes ran an earlier release, and cannot tell whether its directories were the latest")
+			err = s.declareLossOfCopies(ctx, doubted, "control was moved while one of its nodes ran an earlier release, and cannot tell whether its directories were the latest")
 		}
 	}
 	if err != nil {
