@@ -3,7 +3,9 @@ package backup
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,8 +23,7 @@ type fact func(s *site) (check func(next *site, lossless bool))
 
 // factsByRecord has a row for each of control's records. Those without a fact describe only the cluster's own nodes.
 var factsByRecord = map[string][]fact{
-	"sinks": {aDiscard, aLogsLength}, "horizon": {anAcknowledgement}, "the stores' markers": {anID},
-	"imports":   nil, // It is not carried, which the known issues admit.
+	"sinks": {aDiscard, aLogsLength}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
 	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil,
 }
 
@@ -149,6 +150,40 @@ func anID(s *site) func(*site, bool) {
 	}
 }
 
+// importFile imports a file whose only row has that id.
+func (s *site) importFile(id string, flags ...string) *command {
+	file := filepath.Join(s.t.TempDir(), "loads.csv")
+	must(s.t, os.WriteFile(file, []byte("id\n"+id+"\n"), 0o600))
+	return s.begin(append([]string{"import", file, "--key", "id", "--prefix", "load/"}, flags...)...)
+}
+
+func (s *site) importAndDelete(id string) {
+	s.importFile(id).succeeds()
+	s.begin("kv", "delete", "load/"+id).succeeds()
+}
+
+func anImport(s *site) func(*site, bool) {
+	s.importAndDelete("late")
+	return func(next *site, lossless bool) {
+		now := next.now().String()
+		await(s.t, "the collection", func() bool { return next.begin("gc", "--force", "--horizon", now).Wait() == nil })
+		await(s.t, "a refusal that only the record explains", func() bool {
+			again := next.importFile("early")
+			if again.Wait() == nil {
+				s.t.Fatal("a deleted row is back")
+			}
+			return strings.Contains(again.stderr(), "keys of this file were written")
+		})
+		if next.importFile("late").Wait() == nil {
+			s.t.Error("a row that was imported after the backup, and deleted, is back")
+		}
+		if err := next.importFile("new").Wait(); (err == nil) != lossless {
+			s.t.Errorf("the import of a new file ended with %v", err)
+		}
+		next.importFile("new", "--existing", "keep").succeeds()
+	}
+}
+
 func TestANewClusterHasEachFactOrKnowsThatItIsMissing(t *testing.T) {
 	t.Parallel()
 	for _, procedure := range []string{"switchover", "forced promotion", "restore"} {
@@ -156,13 +191,18 @@ func TestANewClusterHasEachFactOrKnowsThatItIsMissing(t *testing.T) {
 			t.Parallel()
 			p := startPair(t, cluster.Config{}, t.TempDir())
 			p.primary.payOnce("before the backup")
+			p.primary.importAndDelete("early")
 			must(t, p.primary.feed.Ack(t.Context(), "reader", p.primary.now()))
 			p.documented("backup").succeeds()
 			log := p.documented("sink backup")
 			var checks []func(*site, bool)
-			for _, facts := range factsByRecord {
+			for record, facts := range factsByRecord {
 				for _, f := range facts {
-					checks = append(checks, f(p.primary))
+					if record == "imports" { // That check collects the history which the others need.
+						checks = append(checks, f(p.primary))
+					} else {
+						checks = slices.Insert(checks, 0, f(p.primary))
+					}
 				}
 			}
 			if procedure != "restore" {

@@ -5,6 +5,8 @@ import "github.com/rangefeed/rangefeed/internal/timestamp"
 // Imports is the reply to POST /v1/imports.
 type Imports struct {
 	Files []ImportedFile `json:"files"`
+	// UnknownAfter, if present, says that imports which began above it may be missing.
+	UnknownAfter *timestamp.TS `json:"unknown_after,omitempty"`
 }
 
 // An ImportedFile is one that an import has begun to write.

@@ -63,6 +63,11 @@ func (c *Cluster) Take(ctx context.Context, to *archive.Archive, o Options) (m *
 		if ids, err = c.exportIDs(ctx, &pb.ExportRequest{Location: to.Location(), Ts: b.origin.Ts, BytesPerSecond: o.BytesPerSecond}); err != nil {
 			return nil, err
 		}
+		now, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{Carried: true})
+		if err != nil {
+			return nil, err
+		}
+		b.origin.Imports = now.Origin.Imports
 	}
 	if err := c.await(ctx, func(now *pb.ArchiveOrigin) error {
 		return checkDurable(b.origin, now.Timelines, c.latest.Load().Lineage)

@@ -151,7 +151,7 @@ func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin, neverPro
 		r.Standby.Sealed, r.Standby.Lossless, r.Standby.NeverPromoted = true, demotion.GetTs() == r.At, neverPromoted
 		known := r.Parent
 		if r.Standby.Lossless {
-			known, r.Parent.Lengths = demotion, demotion.Lengths
+			known, r.Parent.Lengths, r.Parent.Imports = demotion, demotion.Lengths, demotion.Imports
 			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks()}
 		}
 		r.Parent.Timelines, r.Parent.Consumers = archive.TimelinesUpTo(known, r.Standby.Timelines, timestamp.TS(r.At)), known.Consumers

@@ -265,6 +265,9 @@ func (s *standby) learnConsumers(ctx context.Context) error {
 			return s.update(ctx, func(r *pb.RestoreRecord) error {
 				if !r.Standby.Sealed {
 					r.Parent.Consumers, r.Parent.Lineage = consumersOf(b.Manifest.Origin), b.Manifest.Origin.Lineage
+					if imports := b.Manifest.Origin.Imports; imports.GetUntil() > r.Parent.Imports.GetUntil() {
+						r.Parent.Imports = imports
+					}
 				}
 				return nil
 			})

@@ -63,6 +63,12 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 			return nil, unavailable(err)
 		}
 		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Horizon: holds.Horizon}
+		if resp.Carries {
+			resp.Origin.Imports = &pb.ArchiveImports{Until: uint64(now)}
+			if resp.Origin.Imports.Record, err = s.knownImports(ctx); err != nil {
+				return nil, unavailable(err)
+			}
+		}
 		for _, h := range resp.Origin.Consumers {
 			// A sink that stays behind can never come back to its place, so nothing is to be held for that.
 			if !sinks.Has(reports, h.Name) || sinks.Has(&pb.SinksRecord{Sinks: resp.Origin.Carried.Sinks}, h.Name) {

@@ -45,7 +45,9 @@ func (s backupService) BeginRestore(ctx context.Context, req *pb.RestoreRecord) 
 	}
 	begun, err := s.restore.Get(ctx)
 	if err == nil && begun.Parent == nil {
-		err = s.prepareRestore(ctx, req)
+		if err = s.prepareRestore(ctx, req); err == nil {
+			err = s.inheritImports(ctx, req.Parent)
+		}
 	}
 	if err != nil {
 		return nil, unavailable(err)
@@ -157,6 +159,9 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 		return nil, unavailable(err)
 	}
 	if err := s.sinks.Update(ctx, func(own *pb.SinksRecord) error { sinks.Inherit(own, r.Parent, now); return nil }); err != nil {
+		return nil, unavailable(err)
+	}
+	if err := s.endInheritedImports(ctx, r); err != nil {
 		return nil, unavailable(err)
 	}
 	s.node.Log.Info("the restore is complete", "parent", r.Parent.Cluster, "at", r.At)

@@ -25,6 +25,9 @@ func (s backupService) UpdateStandby(ctx context.Context, req *pb.RestoreRecord)
 	if err := s.admit(req.Cluster); err != nil {
 		return nil, err
 	}
+	if err := s.inheritImports(ctx, req.Parent); err != nil {
+		return nil, unavailable(err)
+	}
 	resp = &pb.UpdateStandbyResponse{}
 	resp.Record, err = s.updateRestore(ctx, func(r *pb.RestoreRecord) error {
 		if r.Standby == nil || req.Standby == nil || req.Parent.GetCluster() != r.Parent.Cluster {

@@ -368,7 +368,9 @@ type ArchiveOrigin struct {
 	// Only a demotion has this, from cluster version 3 on.
 	Carried *ArchiveCarried `protobuf:"bytes,6,opt,name=carried,proto3" json:"carried,omitempty"`
 	// A descendant refuses a destination that is shorter.
-	Lengths       *SinkLengths `protobuf:"bytes,20,opt,name=lengths,proto3" json:"lengths,omitempty"`
+	Lengths *SinkLengths `protobuf:"bytes,20,opt,name=lengths,proto3" json:"lengths,omitempty"`
+	// A complete backup and a demotion have this, from cluster version 3 on.
+	Imports       *ArchiveImports `protobuf:"bytes,21,opt,name=imports,proto3" json:"imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *ArchiveOrigin) GetCarried() *ArchiveCarried {
 func (x *ArchiveOrigin) GetLengths() *SinkLengths {
 	if x != nil {
 		return x.Lengths
+	}
+	return nil
+}
+
+func (x *ArchiveOrigin) GetImports() *ArchiveImports {
+	if x != nil {
+		return x.Imports
 	}
 	return nil
 }
@@ -924,7 +933,7 @@ var File_archive_proto protoreflect.FileDescriptor
 const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"\rarchive.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\n" +
-	"feed.proto\x1a\rlineage.proto\x1a\fquorum.proto\x1a\n" +
+	"feed.proto\x1a\rimports.proto\x1a\rlineage.proto\x1a\fquorum.proto\x1a\n" +
 	"sink.proto\"(\n" +
 	"\fArchiveOwner\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\"%\n" +
@@ -946,7 +955,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
 	"\x03sum\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\"?\n" +
 	"\fArchiveIndex\x12/\n" +
-	"\x05spans\x18\x01 \x03(\v2\x19.rangefeed.v1.ArchiveRowsR\x05spans\"\xbf\x02\n" +
+	"\x05spans\x18\x01 \x03(\v2\x19.rangefeed.v1.ArchiveRowsR\x05spans\"\xf7\x02\n" +
 	"\rArchiveOrigin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x124\n" +
@@ -954,7 +963,8 @@ const file_archive_proto_rawDesc = "" +
 	"\tconsumers\x18\x04 \x03(\v2\x12.rangefeed.v1.HoldR\tconsumers\x12/\n" +
 	"\alineage\x18\x05 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x126\n" +
 	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\x123\n" +
-	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\"\x85\x01\n" +
+	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\x126\n" +
+	"\aimports\x18\x15 \x01(\v2\x1c.rangefeed.v1.ArchiveImportsR\aimports\"\x85\x01\n" +
 	"\x0eArchiveCarried\x12-\n" +
 	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12*\n" +
 	"\x03ids\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x18\n" +
@@ -1025,8 +1035,9 @@ var file_archive_proto_goTypes = []any{
 	(*Hold)(nil),            // 14: rangefeed.v1.Hold
 	(*Lineage)(nil),         // 15: rangefeed.v1.Lineage
 	(*SinkLengths)(nil),     // 16: rangefeed.v1.SinkLengths
-	(*SinkEntry)(nil),       // 17: rangefeed.v1.SinkEntry
-	(*TimelineStart)(nil),   // 18: rangefeed.v1.TimelineStart
+	(*ArchiveImports)(nil),  // 17: rangefeed.v1.ArchiveImports
+	(*SinkEntry)(nil),       // 18: rangefeed.v1.SinkEntry
+	(*TimelineStart)(nil),   // 19: rangefeed.v1.TimelineStart
 }
 var file_archive_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ArchiveRows.file:type_name -> rangefeed.v1.ArchiveRef
@@ -1037,26 +1048,27 @@ var file_archive_proto_depIdxs = []int32{
 	15, // 5: rangefeed.v1.ArchiveOrigin.lineage:type_name -> rangefeed.v1.Lineage
 	7,  // 6: rangefeed.v1.ArchiveOrigin.carried:type_name -> rangefeed.v1.ArchiveCarried
 	16, // 7: rangefeed.v1.ArchiveOrigin.lengths:type_name -> rangefeed.v1.SinkLengths
-	17, // 8: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
-	8,  // 9: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
-	9,  // 10: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
-	2,  // 11: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 12: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
-	6,  // 13: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	2,  // 14: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 15: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
-	8,  // 16: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
-	12, // 17: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
-	8,  // 18: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
-	18, // 19: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
-	16, // 20: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
-	2,  // 21: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 22: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 8: rangefeed.v1.ArchiveOrigin.imports:type_name -> rangefeed.v1.ArchiveImports
+	18, // 9: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
+	8,  // 10: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
+	9,  // 11: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
+	2,  // 12: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 13: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
+	6,  // 14: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	2,  // 15: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 16: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
+	8,  // 17: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
+	12, // 18: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
+	8,  // 19: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
+	19, // 20: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
+	16, // 21: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
+	2,  // 22: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 23: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1066,6 +1078,7 @@ func file_archive_proto_init() {
 	}
 	file_control_proto_init()
 	file_feed_proto_init()
+	file_imports_proto_init()
 	file_lineage_proto_init()
 	file_quorum_proto_init()
 	file_sink_proto_init()

@@ -27,7 +27,9 @@ const (
 type ImportsRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The file that was imported last comes last.
-	Files         []*ImportedFile `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Files []*ImportedFile `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// If present, imports that began above this may be missing, since a disaster has lost their record.
+	UnknownAfter  *uint64 `protobuf:"varint,2,opt,name=unknown_after,json=unknownAfter,proto3,oneof" json:"unknown_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,6 +71,67 @@ func (x *ImportsRecord) GetFiles() []*ImportedFile {
 	return nil
 }
 
+func (x *ImportsRecord) GetUnknownAfter() uint64 {
+	if x != nil && x.UnknownAfter != nil {
+		return *x.UnknownAfter
+	}
+	return 0
+}
+
+// ArchiveImports is what a backup or a demotion passes on of the imports.
+type ArchiveImports struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *ImportsRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// The record was read after this timestamp.
+	Until         uint64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveImports) Reset() {
+	*x = ArchiveImports{}
+	mi := &file_imports_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveImports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveImports) ProtoMessage() {}
+
+func (x *ArchiveImports) ProtoReflect() protoreflect.Message {
+	mi := &file_imports_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveImports.ProtoReflect.Descriptor instead.
+func (*ArchiveImports) Descriptor() ([]byte, []int) {
+	return file_imports_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveImports) GetRecord() *ImportsRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *ArchiveImports) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 type ImportedFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The XXH64 of one of its keys.
@@ -81,7 +144,7 @@ type ImportedFile struct {
 
 func (x *ImportedFile) Reset() {
 	*x = ImportedFile{}
-	mi := &file_imports_proto_msgTypes[1]
+	mi := &file_imports_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -93,7 +156,7 @@ func (x *ImportedFile) String() string {
 func (*ImportedFile) ProtoMessage() {}
 
 func (x *ImportedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_imports_proto_msgTypes[1]
+	mi := &file_imports_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -106,7 +169,7 @@ func (x *ImportedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedFile.ProtoReflect.Descriptor instead.
 func (*ImportedFile) Descriptor() ([]byte, []int) {
-	return file_imports_proto_rawDescGZIP(), []int{1}
+	return file_imports_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ImportedFile) GetMark() uint64 {
@@ -127,9 +190,14 @@ var File_imports_proto protoreflect.FileDescriptor
 
 const file_imports_proto_rawDesc = "" +
 	"\n" +
-	"\rimports.proto\x12\frangefeed.v1\"A\n" +
+	"\rimports.proto\x12\frangefeed.v1\"}\n" +
 	"\rImportsRecord\x120\n" +
-	"\x05files\x18\x01 \x03(\v2\x1a.rangefeed.v1.ImportedFileR\x05files\"8\n" +
+	"\x05files\x18\x01 \x03(\v2\x1a.rangefeed.v1.ImportedFileR\x05files\x12(\n" +
+	"\runknown_after\x18\x02 \x01(\x04H\x00R\funknownAfter\x88\x01\x01B\x10\n" +
+	"\x0e_unknown_after\"[\n" +
+	"\x0eArchiveImports\x123\n" +
+	"\x06record\x18\x01 \x01(\v2\x1b.rangefeed.v1.ImportsRecordR\x06record\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\"8\n" +
 	"\fImportedFile\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x06R\x05beganB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
@@ -146,18 +214,20 @@ func file_imports_proto_rawDescGZIP() []byte {
 	return file_imports_proto_rawDescData
 }
 
-var file_imports_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_imports_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_imports_proto_goTypes = []any{
-	(*ImportsRecord)(nil), // 0: rangefeed.v1.ImportsRecord
-	(*ImportedFile)(nil),  // 1: rangefeed.v1.ImportedFile
+	(*ImportsRecord)(nil),  // 0: rangefeed.v1.ImportsRecord
+	(*ArchiveImports)(nil), // 1: rangefeed.v1.ArchiveImports
+	(*ImportedFile)(nil),   // 2: rangefeed.v1.ImportedFile
 }
 var file_imports_proto_depIdxs = []int32{
-	1, // 0: rangefeed.v1.ImportsRecord.files:type_name -> rangefeed.v1.ImportedFile
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: rangefeed.v1.ImportsRecord.files:type_name -> rangefeed.v1.ImportedFile
+	0, // 1: rangefeed.v1.ArchiveImports.record:type_name -> rangefeed.v1.ImportsRecord
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_imports_proto_init() }
@@ -165,13 +235,14 @@ func file_imports_proto_init() {
 	if File_imports_proto != nil {
 		return
 	}
+	file_imports_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_imports_proto_rawDesc), len(file_imports_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ var (
 // plan records the import, and decides which rows it may write.
 func (f *File) plan(ctx context.Context, db *kv.DB, admin *client.Admin) error {
 	var first *kv.Txn
-	var earlier timestamp.TS
+	var earlier earlierImports
 	err := f.retry(ctx, func() (err error) {
 		if first == nil {
 			if first, err = db.Begin(ctx); err != nil {
@@ -52,31 +52,41 @@ func (f *File) plan(ctx context.Context, db *kv.DB, admin *client.Admin) error {
 // marksPerFile is how many of a file's keys control remembers, so that it knows the file after some have been corrected.
 const marksPerFile = 4
 
+// earlierImports is what control knows of a file. A timestamp is Max if there is no such time.
+type earlierImports struct {
+	// began is when control first heard of an import of the file's keys.
+	began timestamp.TS
+	// Control may have lost the record of those that began above unknownAfter.
+	unknownAfter timestamp.TS
+}
+
 // enrol has control record this file, whose import has begun at start.
-// It returns when control first heard of an earlier import of its keys, or else the highest timestamp.
-func (f *File) enrol(ctx context.Context, admin *client.Admin, start timestamp.TS) (began timestamp.TS, _ error) {
-	began = timestamp.Max
+func (f *File) enrol(ctx context.Context, admin *client.Admin, start timestamp.TS) (earlierImports, error) {
+	earlier := earlierImports{timestamp.Max, timestamp.Max}
 	if status, err := admin.Status(ctx); err != nil || version.Cluster(status.ClusterVersion) < version.Recorded {
-		return began, err
+		return earlier, err
 	}
 	for _, mark := range f.hashes[:min(len(f.hashes), marksPerFile)] {
-		files, err := admin.BeginImport(ctx, mark)
+		known, err := admin.BeginImport(ctx, mark)
 		if err != nil {
-			return began, err
+			return earlier, err
 		}
-		for _, file := range files {
+		if known.UnknownAfter != nil {
+			earlier.unknownAfter = *known.UnknownAfter
+		}
+		for _, file := range known.Files {
 			if file.Began < start && f.hasHash(file.Mark) {
-				began = min(began, file.Began)
+				earlier.began = min(earlier.began, file.Began)
 			}
 		}
 	}
-	return began, nil
+	return earlier, nil
 }
 
 // findNewRows marks the place of each row whose key has no put or deletion in the stores. Unless the options say Keep, it
-// refuses if there are some, and the file was first written below the horizon: their deletions would be forgotten.
-func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, firstWritten timestamp.TS) ([]bool, error) {
-	isNew := make([]bool, f.lastPlace+1)
+// refuses if there are some, and the file was or may have been first written below the horizon: their deletions would be forgotten.
+func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, earlier earlierImports) ([]bool, error) {
+	isNew, firstWritten := make([]bool, f.lastPlace+1), earlier.began
 	var missing []byte
 	f.meter.Begin("looking for rows of an earlier run", f.bytes)
 	_, err := f.eachBatch(ctx, func(batch []row) error {
@@ -105,11 +115,17 @@ func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, 
 	}
 	return isNew, f.retry(ctx, func() error {
 		status, err := admin.Status(ctx) // It comes last, since the horizon may have risen during the reads.
-		if err != nil || firstWritten > status.Horizon {
+		switch {
+		case err != nil:
 			return err
+		case firstWritten <= status.Horizon:
+			return fmt.Errorf("nothing was written, since keys of this file were written as early as %s, and the cluster's history no longer shows whether %q has been deleted since: %w",
+				firstWritten.Time().Format(client.TimeLayout), missing, ErrUndecided)
+		case earlier.unknownAfter < status.Horizon:
+			return fmt.Errorf("nothing was written, since the cluster has been restored or rebuilt, and cannot tell whether this file was imported before and %q has been deleted since; "+
+				"for a new file, either choice imports it all: %w", missing, ErrUndecided)
 		}
-		return fmt.Errorf("nothing was written, since keys of this file were written as early as %s, and the cluster's history no longer shows whether %q has been deleted since: %w",
-			firstWritten.Time().Format(client.TimeLayout), missing, ErrUndecided)
+		return nil
 	})
 }
 

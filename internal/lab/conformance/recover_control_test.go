@@ -213,3 +213,14 @@ func TestARebuildDoesNotBelieveALaterFileOfAnEarlierRelease(t *testing.T) {
 	s.rebuildControl()
 	s.refuses(lost, s.acceptingLosses())
 }
+
+func TestARebuiltControlKnowsThatItLacksTheImports(t *testing.T) {
+	s, file := startSite(t, cluster.Config{Captures: 1}), filepath.Join(t.TempDir(), "loads.csv")
+	s.must(os.WriteFile(file, []byte("id\n1\n"), 0o600))
+	s.commit("invoice/0", "a")
+	s.rebuildControl()
+	s.rangefeed(0, "gc", "--force", "--horizon", fmt.Sprint(s.feed("").position(s.commit("invoice/1", "a")).TS))
+	load := []string{"import", file, "--key", "id", "--prefix", "load/"}
+	s.rangefeed(1, load...)
+	s.rangefeed(0, append(load, "--existing", "keep")...)
+}
