@@ -124,3 +124,14 @@ func (p *Pace) String() string {
 	}
 	return text
 }
+
+// ResumeAcross returns a Progress.Resume with which a rolling snapshot goes on after a loss of ranges, and how far it may have sent changes.
+// If one of those is lost, the row that came with it comes again, and the caller must drop that.
+func ResumeAcross(resume string, loss Loss) (_ string, sentUntil Timestamp) {
+	at := pb.ParseResume(resume)
+	if at != nil && uint64(loss.Until) > max(at.Ts, at.Recovered) {
+		at.Recovered = uint64(loss.Until)
+		resume = at.Text()
+	}
+	return resume, Timestamp(at.GetUntil())
+}

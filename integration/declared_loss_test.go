@@ -4,8 +4,10 @@ package integration
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +15,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -118,46 +119,67 @@ func TestALedgerGoesOnClosingPeriodsAfterARecoveryOfRanges(test *testing.T) {
 
 func TestAFirstLoadGoesOnAfterARecoveryOfRanges(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A PostgreSQL or Kafka sink whose first load was under way at `recover ranges` stops", "a recovery of ranges may have lost changes that had brought rows") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "halted")
 	l := t.lab
-	must(t, l.commit(t.Context(), map[string]string{"halted/invoice/1": `{"carrier":"a","amount":"unfit"}`}))
-	t.sync(1, "halted/invoice/1") // That keeps the load from ending.
+	rangefeed := func(args ...string) {
+		l.rangefeed(t, append(args, "--control", l.ControlAddrs()[0])...).expectExit(t, 0, "")
+	}
+	status, err := l.admin(test).Status(t.Context())
+	must(t, err)
+	id := func(n *cluster.Node) string {
+		return fmt.Sprint(status.Stores[slices.IndexFunc(status.Stores, func(s client.StoreStatus) bool { return s.Address == n.Addr() })].ID)
+	}
+	for i := range 3 {
+		rangefeed("kv", "put", t.invoice(i), `{"carrier":"a","amount":1}`)
+	}
+	t.sync(0, "")
+	rangefeed("range", "transfer", t.invoice(1), "--to", id(l.Stores[0])) // A leader has every commit.
+	l.Stores[0].Stop()
+	rangefeed("kv", "put", t.invoice(1), `{"carrier":"a","amount":2}`)
+	rangefeed("kv", "delete", t.invoice(2))
+	t.sync(0, "")
+	t.reopenLoad()
 
-	// Only a long load lets changes pass, so the test moves the feed's first place on as the end of a turn does.
+	for _, n := range l.Stores[1:] {
+		n.Kill()
+		must(t, os.RemoveAll(n.Dir))
+	}
+	must(t, l.Start())
+	for _, n := range l.Stores[1:] {
+		must(t, n.WaitHealthy(t.Context()))
+	}
+	rangefeed("recover", "ranges", "--lost", id(l.Stores[1])+","+id(l.Stores[2]), "--confirm")
+	rangefeed("kv", "get", t.invoice(2)) // Its deletion is lost.
+	_, err = l.feed.Audit(t.Context(), 0, l.now(t), client.Keys{})
+	lost, refused := errors.AsType[*client.DataLostError](err)
+	if !refused {
+		t.Fatalf("an audit got %v", err)
+	}
+	end := t.endPeriod()
+	t.start("--until", l.now(t).String(), "--accept-loss", lost.Losses[0].ID).expectExit(t, 0, "")
+	t.expectAnswer("2 rows, 3.00 in all, 2 changes", `SELECT format('%s rows, %s in all, %s changes', count(*), sum(amount), (SELECT count(*) FROM @_invoices_changes)) FROM @_invoices`)
+	if t.lastClosed().Before(end) {
+		t.Error("no period has closed since the recovery")
+	}
+}
+
+// reopenLoad puts the first load back under way, as if it had swept nothing and its rows had all come with changes. Only a long load lets changes pass.
+func (t billingTrial) reopenLoad() {
 	var place sink.LoadPlace
-	must(t, t.conn.QueryRow(t.Context(), `SELECT (progress->>'checkpoint')::bigint FROM halted_progress`).Scan(&place.TS))
-	place.From = place.TS
-	r, err := l.feed.Read(t.Context(), client.Options{From: &place.From, Rolling: true, Keys: client.Keys{Prefixes: [][]byte{[]byte("halted/invoice/")}}})
+	must(t, t.conn.QueryRow(t.Context(), t.named(`SELECT (progress->>'start')::bigint, checkpoint, progress->>'history' FROM @_progress`)).Scan(&place.TS, &place.From, &place.History))
+	prefix, end := []byte(t.named("@/invoice/")), []byte(t.named("@/invoice0"))
+	r, err := t.lab.feed.Read(t.Context(), client.Options{From: &place.TS, Rolling: true, Keys: client.Keys{Prefixes: [][]byte{prefix}}})
 	must(t, err)
 	defer r.Close()
 	for place.Resume == "" {
 		b, err := r.Next(t.Context())
 		if must(t, err); b.Progress != nil {
 			resume := pb.ParseResume(b.Progress.Resume)
-			resume.Until, resume.Next = uint64(l.now(t)), nil
-			place.Resume, place.History = resume.Text(), b.History
+			resume.Since, resume.Until, resume.Next, resume.Left = uint64(place.From), uint64(place.From), nil, [][]byte{prefix, end}
+			place.Resume = resume.Text()
 		}
 	}
-	_, err = t.conn.Exec(t.Context(), `UPDATE halted_progress SET progress = jsonb_set(progress::jsonb, '{load_place}', $1)`, place)
+	_, err = t.conn.Exec(t.Context(), t.named(`UPDATE @_progress SET checkpoint = NULL, progress = progress || jsonb_build_object('loading', true, 'load_place', $1::jsonb,
+		'loads', jsonb_build_array(jsonb_build_object('tables', ARRAY(SELECT jsonb_object_keys(progress->'since')))))`), place)
 	must(t, err)
-
-	for _, n := range l.Stores {
-		n.Kill()
-		must(t, os.RemoveAll(n.Dir))
-	}
-	must(t, l.Start())
-	for _, n := range l.Stores {
-		must(t, n.WaitHealthy(t.Context()))
-	}
-	l.rangefeed(t, "recover", "ranges", "--lost", "1,2,3", "--confirm", "--control", l.ControlAddrs()[0]).expectExit(t, 0, "")
-	_, err = l.feed.Audit(t.Context(), 0, l.now(t), client.Keys{})
-	lost, refused := errors.AsType[*client.DataLostError](err)
-	if !refused {
-		t.Fatalf("an audit got %v", err)
-	}
-	loss := lost.Losses[0]
-	t.start("--until", l.now(t).String(), "--accept-loss", loss.ID).expectExit(t, 0, "")
 }

@@ -106,6 +106,7 @@ func TestARestoredClusterAsksOnlyALedgerThatMayBeABackupForItsDiscards(t *testin
 	must(t, conn.Close(t.Context()))
 	wantAsked("loaded")
 
-	postgres.Restart(t)
+	postgres.Crash()
+	postgres.Start()
 	wantAsked("restarted")
 }

@@ -139,7 +139,7 @@ func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, ackno
 	if p, err = r.losses.checkKnown(ctx, p); err != nil {
 		return p, err
 	}
-	if p, err = r.loads.noteLostRanges(ctx, p); err != nil {
+	if p, err = r.loads.noteLostRanges(ctx, w, p); err != nil {
 		return p, err
 	}
 	first := !r.owner.claimed

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A lossyFeed has declared one loss, which the sink accepts.
@@ -81,4 +83,38 @@ func TestAResendThatIsUnderWayDoesNotOutliveALossOfRanges(t *testing.T) {
 			t.Errorf("the resend ended with %v, and left %v at %+v", err, m.log, m.progress)
 		}
 	})
+}
+
+// loadAcrossALossOfRanges ends a first load whose feed had sent the changes up to some timestamp.
+func loadAcrossALossOfRanges(t *testing.T, sent client.Timestamp) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m := &scriptedFeed{}, &memory{fails: never}
+		life, kill := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+		defer kill()
+		_ = f.run(life, m, testConfig())
+		scripted := m.progress.LoadPlace.Resume
+		m.progress.LoadPlace.Resume = (&pb.FeedResume{Ts: uint64(first), Since: uint64(first), Until: uint64(sent)}).Text()
+		recovered := func(ctx context.Context, o client.Options) (reader, error) {
+			if at := pb.ParseResume(o.SnapshotResume); at != nil && at.Recovered < uint64(last) { // A node says so once the load has let changes pass.
+				return nil, &client.HistoryDivergedError{Message: "rows would come again"}
+			} else if at != nil {
+				o.SnapshotResume = scripted
+			}
+			return f.read(ctx, o)
+		}
+		if err := run(t.Context(), lossyFeed{f, client.Loss{Until: last}}, recovered, m, testConfig()); err != nil || !slices.Equal(m.log, wholeScript()) {
+			t.Fatalf("it ended with %v, and stored %v", err, m.log)
+		}
+	})
+}
+
+func TestAFirstLoadThatHasLetNoChangePassOutlivesALossOfRanges(t *testing.T) {
+	loadAcrossALossOfRanges(t, first)
+}
+
+func TestAFirstLoadThatCannotSiftItsRowsOutlivesALossOfRanges(t *testing.T) {
+	if knownbug.Expected(t, "A sink other than PostgreSQL stops if its first load was under way at `recover ranges`", "rows would come again") {
+		return
+	}
+	loadAcrossALossOfRanges(t, first+1)
 }

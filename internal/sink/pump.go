@@ -75,6 +75,11 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)
 			})
 		}
+		if s.Rolling && cut.place.Repeats {
+			if changes, err = r.withoutRepeats(ctx, w.(RowSifter), changes); err != nil {
+				return p, err
+			}
+		}
 		cut.next.noteRecords(r.needs.Tables, changes)
 		if err := open.write(ctx, w, r.deadLetters.letters.sift(changes, p.Resending(), w)); err != nil {
 			return p, err

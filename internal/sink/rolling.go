@@ -34,6 +34,8 @@ type LoadPlace struct {
 	History string           `json:"history,omitempty"`
 	Resume  string           `json:"resume"`
 	After   []byte           `json:"after,omitempty"`
+	// Repeats is no option. It says that rows may come again, since the load has gone on across a loss of ranges.
+	Repeats bool `json:"repeats,omitempty"`
 }
 
 // loadPlace returns where the first load goes on, unless an earlier release began that.

@@ -8,4 +8,12 @@ A tester of operations found it. With only `--accept-loss`, a ledger finished it
 
 **Test.** `TestRollingSnapshotIsNotResumedAcrossALossOfRanges` and `TestAResendThatIsUnderWayDoesNotOutliveALossOfRanges`.
 
-**Still open.** A first load that is refused cannot begin again, so a PostgreSQL or Kafka sink needs a new destination. `TestAFirstLoadGoesOnAfterARecoveryOfRanges` shows it for PostgreSQL.
+## The refusal stopped billing for good
+
+A first load that is refused cannot begin again, so the sink needed a new destination. To load afresh at a later timestamp would not do for a ledger, whose history begins at the first one.
+
+The only harm of going on is that a row comes twice, and PostgreSQL can tell: it has the key's row, a later change of it, or a dead letter. So once the loss is accepted, that sink moves its place across the loss and drops those rows.
+That costs a query for each batch of the rest of that load. Any sink's place is moved if its load had let no change pass, which would otherwise have been refused at a later turn.
+The tests are `TestAFirstLoadGoesOnAfterARecoveryOfRanges` and `TestAFirstLoadThatHasLetNoChangePassOutlivesALossOfRanges`.
+
+**Still open.** The other sinks do not look a key up. Kafka would have to read all of its topic, and a webhook cannot ask. `TestAFirstLoadThatCannotSiftItsRowsOutlivesALossOfRanges` shows the stop, with a scripted feed.
