@@ -81,8 +81,8 @@ func (r *request) resumePoint() (resumePoint, error) {
 	case r.From < p.since || r.From > p.until:
 		return p, httpapi.BadRequest("snapshot_resume goes with a checkpoint from %s to %s, but from is %s; "+
 			"give the last progress and the last checkpoint that you received, or the feed's start if there was no checkpoint", p.since, p.until, r.From)
-	case r.Until < p.until && !r.sink: // A sink takes only the rows from this feed.
-		return p, httpapi.BadRequest("snapshot_resume is amid the changes up to %s, which bring rows with them; give an until of at least that", p.until)
+	case r.From < p.until && r.Until <= p.until && !r.sink: // The whole checkpoint must lie above the partial ones. A sink takes only the rows from this feed.
+		return p, httpapi.BadRequest("snapshot_resume is amid the changes below %s, which bring rows with them; give an until of at least that", p.until+1)
 	case len(r.snapshotAfter) > 0 && !pb.KeysBetween(announced).Contains(r.snapshotAfter):
 		return p, httpapi.BadRequest("snapshot_after is not a row that followed this snapshot_resume; leave it out if none did")
 	}

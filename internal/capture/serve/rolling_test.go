@@ -364,8 +364,11 @@ func TestASinkResumesARollingSnapshotWithoutTheTableOfItsLastRow(t *testing.T) {
 func TestRollingSnapshotRefusesAnUntilBelowTheChangesThatItHasAnnounced(t *testing.T) {
 	t.Parallel()
 	feed, _, o := newWorld(t).readIntoACatchUp("b")
-	o.Sink, o.Until = false, new(*o.From+1)
-	if _, err := feed.Read(testContext(t), o); err == nil || !strings.Contains(err.Error(), "give an until of at least") {
-		t.Errorf("a feed that must pass its until got %v", err)
+	announced := timestamp.TS(pb.ParseResume(o.SnapshotResume).Until)
+	for _, until := range []timestamp.TS{*o.From + 1, announced} {
+		o.Sink, o.Until = false, &until
+		if _, err := feed.Read(testContext(t), o); err == nil || !strings.Contains(err.Error(), "give an until of at least") || !strings.Contains(err.Error(), (announced+1).String()) {
+			t.Errorf("a feed that must reach its until before its last row got %v", err)
+		}
 	}
 }

@@ -26,6 +26,10 @@ func TestANameAloneDoesNotResumeARollingSnapshot(t *testing.T) {
 	first.Close()
 	byName().names(409, "began a snapshot")
 
+	// That raises the count of deletions for all of the family, and the resumed request still names the old one.
+	s.must(feed.Ack(t.Context(), "mirror.old", first.From()))
+	s.rangefeed(0, "consumer", "delete", "mirror.old")
+
 	// This is where a longer snapshot would be after a turn that has swept nothing.
 	s.commit("load/1", "delivered")
 	at.Until, at.Next = uint64(s.now()), nil
