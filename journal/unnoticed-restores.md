@@ -21,6 +21,10 @@ Such a program has heard of a mark or a timestamp that the restored control lack
 A whole fix needs evidence that control can verify, such as a signed mark, and a way for control to declare a loss on it while it serves. That is a new protocol.
 [Marking the directories as copies](../docs/backup.md#which-copies-are-noticed) already has the same effect.
 
+A second attempt has the capture node tell control, which records it, so that every node refuses unknown names (`TestOtherNodesLearnOfARestoreFromACaptureNodeThatOutlivedIt`).
+Control could declare a loss on that word too, and we stopped short of it. The word comes at no fixed time, so readers would have passed the gap by then, and those who come later would be refused a position that the restored cluster holds,
+which the fault runs of promise 13 require it to serve. The same would befall a sound cluster whose capture node had once been pointed at a trial copy. To be in time, control would have to wait for every capture node after each power cut.
+
 ## A store that is restored with its memory, while control restarts
 
 Control [shows each store the tag of its latest report](bugs/control-ignored-a-falling-count.md), and keeps that tag only in memory.

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
@@ -44,15 +45,30 @@ func TestACaptureNodeThatOutlivesARestoreOfSnapshotsLosesNoConsumerInSilence(t *
 	}
 }
 
+// awaitOtherNode returns once a capture node that knows nothing of the restore has learnt of it.
+func awaitOtherNode(t *testing.T, c *controltest.Cluster) {
+	other := runLink(t, c, uplink.Config{Dial: controltest.Dial, Cache: true})
+	controltest.Eventually(t, func() error {
+		if _, err := other.Consumer(bounded(t), "billing"); !errors.Is(err, uplink.ErrConsumerMayBeLost) {
+			return fmt.Errorf("another capture node says of the lost consumer: %w", err)
+		}
+		return nil
+	})
+}
+
 func TestOtherNodesLearnOfARestoreFromACaptureNodeThatOutlivedIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A restore from disk snapshots declares no loss although a capture node or a writer that stayed up could tell", "takes the lost consumer for a new one") {
+	c, _ := outliveRestore(t)
+	awaitOtherNode(t, c)
+}
+
+func TestARestoreThatACaptureNodeHasOutlivedDeclaresALoss(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A restore from disk snapshots declares no loss although a capture node or a writer that stayed up could tell", "no loss is declared") {
 		return
 	}
-	c, witness := outliveRestore(t)
-	must(witness.Horizon(bounded(t)))(t)
-	other := runLink(t, c, uplink.Config{Dial: controltest.Dial, Cache: true})
-	if _, err := other.Consumer(bounded(t), "billing"); errors.Is(err, uplink.ErrNoConsumer) && !errors.Is(err, uplink.ErrConsumerMayBeLost) {
-		t.Error("another capture node takes the lost consumer for a new one")
+	c, _ := outliveRestore(t)
+	if awaitOtherNode(t, c); len(c.Nodes[0].Status().Losses) == 0 {
+		t.Error("no loss is declared")
 	}
 }
