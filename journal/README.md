@@ -124,6 +124,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [permits-and-upgrades](permits-and-upgrades.md): why permits never expire, and what a rolling upgrade costs.
 - [ready-through-hand-overs](ready-through-hand-overs.md): why several roll calls add up to `ready`.
 - [copied-directories](copied-directories.md): birth times, a restored cluster's new id, and declared losses.
+- [what-disasters-still-cost](what-disasters-still-cost.md): the exceptions that remain for restores and promotions, and why.
 - [unnoticed-restores](unnoticed-restores.md): why two restores that could be noticed are not.
 - [online-backup](online-backup.md): a backup's files, why the command drives the stores, and why a restore goes through Raft.
 - [import](import.md): why an import checks the whole file first, and resumes without a file of progress.

@@ -17,5 +17,4 @@ We went through the exceptions that remain for restores, promotions and recoveri
 | A rebuild believes a file `cluster` of `d2c6d7c4` that is later than its data | To ignore or refuse such files, or to believe only the oldest of them | An idle store's sound file looks the same, so sound positions would be called diverged. The oldest file catches one stray file, but not three |
 | The guards do not know what `d2c6d7c4` accepted or imported | To refuse after every upgrade | That build recorded nothing, so every sound cluster would be refused too |
 | A log without the times of restarts refuses some sound positions | To judge them by their evidence | The same log results if the parent was set back, and evidence covers only the last seconds. A sink that could not fetch the times could still add them to a later segment |
-| A billing period does not close if the cluster was lost within a minute of the backup | To close it on the ledger's own sums | Nothing would vouch for that bill. The sink says so, and a restore from an older backup closes it |
 | A `standby` that is interrupted as it begins holds pruning | To withdraw its note | Its request to control may still arrive. `backup prune` names the standby, and `backup forget-standby` releases it |

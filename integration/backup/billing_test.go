@@ -42,7 +42,11 @@ func closeThePeriodOfTheLastBackup(t *testing.T, restoreFlags func(older client.
 	s.Stop()
 
 	r := start(t, cluster.Config{})
-	loss := r.begin(append(append([]string{"restore", "--from", dir}, restoreFlags(older)...), "--json")...).succeeds().Losses[0]
+	restored := r.begin(append(append([]string{"restore", "--from", dir}, restoreFlags(older)...), "--json")...).succeeds()
+	if restored.Backup != older {
+		t.Errorf("the restore began at %s, so a sink that had not audited up to there could not close its period", restored.Backup)
+	}
+	loss := restored.Losses[0]
 	r.begin("kv", "put", "invoice/2", "1").succeeds()
 	bill(r, r.now().Add(period), "--accept-loss", loss.ID)
 	conn, err := pgx.Connect(t.Context(), postgres.URL)
