@@ -106,6 +106,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [parked-reads](parked-reads.md): the loop never reads the disk, and Bloom filters as properties of blocks.
 - [collection](collection.md): collection follows the garbage.
 - [full-stores](full-stores.md): a full store's files.
+- [followers-without-room](followers-without-room.md): what a nearly full follower stores, and how it catches up.
 - [rolling-snapshots](rolling-snapshots.md): a snapshot from all stores at once, with a small position, and lanes for previous values.
 - [moving-data](moving-data.md): when to repair, fewer moves, balance by bytes and free space, and ingestion.
 

@@ -22,16 +22,25 @@ func (s *store) checkRoomSoon() {
 	}
 }
 
+// expectWrites runs on the loop. It has the next measurement of the disk count all entries that have been applied.
+func (s *store) expectWrites() {
+	s.disk.Expect(s.host.LockedBytes())
+	s.appliedBytes.Store(int64(s.host.AppliedBytes()))
+}
+
 // watchRoomForever tells the host which writes to refuse.
 func (s *store) watchRoomForever() {
 	for told := engine.Room(-1); ; {
-		if room := s.disk.Room(); room != told {
-			s.do(func() { s.host.SetRoom(room) })
-			if room > told {
-				s.warnOfRoom(room)
-			}
-			told = room
+		applied := int(s.appliedBytes.Load())
+		room, space := s.disk.Room(), s.disk.Space()
+		s.do(func() {
+			s.host.SetRoom(room)
+			s.host.SetSpace(space, applied)
+		})
+		if room > told {
+			s.warnOfRoom(room)
 		}
+		told = room
 		s.pause(min(max(time.Duration(s.disk.RoomBytes()/(fastestFill/1000))*time.Millisecond, minRoomInterval), reportInterval/2))
 		select {
 		case <-s.checkRoom:
@@ -46,7 +55,7 @@ func (s *store) warnOfRoom(room engine.Room) {
 	case engine.Full:
 		s.node.Log.Warn("the disk is nearly full, so this store gives up its leaders, and refuses new values for those that it keeps", "free_bytes", free)
 	case engine.Spent:
-		s.node.Log.Warn("the disk is nearly full, and much of its reserve has gone, so this store refuses deletes too: collect garbage or add stores", "free_bytes", free)
+		s.node.Log.Warn("the disk is nearly full, and much of its reserve has gone, so this store refuses deletes too, and stays behind in ranges that can do without it: collect garbage or add stores", "free_bytes", free)
 	default:
 	}
 }

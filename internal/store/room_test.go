@@ -38,15 +38,44 @@ func must(t *testing.T, err error) {
 	}
 }
 
+func openGauged(t *testing.T) (*gaugedDisk, *engine.Pebble) {
+	files := &gaugedDisk{FS: vfs.NewMem()}
+	files.free.Store(ampleBytes)
+	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: "data", FS: files, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
+	must(t, err)
+	t.Cleanup(func() { disk.Close() })
+	return files, disk
+}
+
+func TestAFullStoreStaysSoUntilItHasGainedMoreThanALittle(t *testing.T) {
+	t.Parallel()
+	files, disk := openGauged(t)
+	for _, c := range []struct {
+		mib  uint64
+		room engine.Room
+	}{{1100, engine.Short}, {1000, engine.Full}, {1100, engine.Full}, {1300, engine.Short}, {1100, engine.Short}} {
+		if files.free.Store(c.mib << 20); disk.Room() != c.room {
+			t.Fatalf("with %d MiB its room is %d, want %d", c.mib, disk.Room(), c.room)
+		}
+	}
+}
+
+func TestWhatTheLogHasYetToWriteCountsAsUsed(t *testing.T) {
+	t.Parallel()
+	_, disk := openGauged(t)
+	disk.Append(1, make([]byte, 1<<20))
+	wait := disk.Sync()
+	before := disk.Space().Free
+	if wait(); before > ampleBytes-1<<20 || disk.Space().Free != ampleBytes {
+		t.Errorf("it counts on %d bytes before the sync, and on %d after it", before, disk.Space().Free)
+	}
+}
+
 // A full store takes no values, so no write would ever make Pebble compact.
 func TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted(t *testing.T) {
 	t.Parallel()
 	const rows, rowBytes, deleted = 150_000, 400, 3000 // Under a thirtieth.
-	files := &gaugedDisk{FS: vfs.NewMem()}
-	files.free.Store(50 << 30)
-	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: "data", FS: files, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
-	must(t, err)
-	defer disk.Close()
+	files, disk := openGauged(t)
 	key := func(row int) []byte { return binary.BigEndian.AppendUint32([]byte{engine.MetaPrefix}, uint32(row)) }
 	value := make([]byte, rowBytes)
 	for row := range rows {
@@ -98,6 +127,7 @@ type gaugedStore struct {
 	control      *controltest.Cluster
 	dir, address string
 	disk         gaugedDisk
+	metered      *meteredDisk // Takes the place of disk, if it is set.
 	log          *os.File
 	stop         func()
 }
@@ -120,7 +150,9 @@ func (s *gaugedStore) start(freeBytes uint64) {
 	must(s.t, err)
 	p, err := newProcess(n, Config{Control: s.control.Addresses(), Fatal: func(err error) { panic(err) }})
 	must(s.t, err)
-	p.files, s.process = &s.disk, p
+	if p.files, s.process = &s.disk, p; s.metered != nil {
+		p.files = s.metered
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- p.run(ctx) }()
@@ -145,12 +177,11 @@ func (s *gaugedStore) servesWithin(d time.Duration) bool {
 
 func TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse(t *testing.T) {
 	t.Parallel()
-	const ample = 50 << 30
 	for name, then := range map[string]func(full, other *gaugedStore){
-		"it has room":      func(full, _ *gaugedStore) { full.disk.free.Store(ample) },
+		"it has room":      func(full, _ *gaugedStore) { full.disk.free.Store(ampleBytes) },
 		"a range needs it": func(_, other *gaugedStore) { other.stop() },
 		"it is replaced": func(full, _ *gaugedStore) {
-			addGaugedStore(full.t, full.control, ample)
+			addGaugedStore(full.t, full.control, ampleBytes)
 			if full.servesWithin(time.Minute) && full.current.Load().id == 3 {
 				full.t.Error("it has opened its old data, which takes room")
 			}
@@ -161,7 +192,7 @@ func TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse(t *testin
 			var opts controltest.Options
 			opts.Config.Placement.RepairAfter = 2 * absenceTime
 			control := controltest.Start(t, opts)
-			stores := []*gaugedStore{addGaugedStore(t, control, ample), addGaugedStore(t, control, ample), addGaugedStore(t, control, ample)}
+			stores := []*gaugedStore{addGaugedStore(t, control, ampleBytes), addGaugedStore(t, control, ampleBytes), addGaugedStore(t, control, ampleBytes)}
 			_, err := control.Admin().WaitReady(t.Context(), len(stores), 0)
 			must(t, err)
 			full := stores[2]

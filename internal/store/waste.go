@@ -51,11 +51,13 @@ func (rc *reclaimer) giveBackSpace(ctx context.Context, now replica.Counts) {
 	}
 	enough := max(minCompactedBytes, min(rc.disk.TableBytes()/share, ampleCompactedBytes))
 	due := now.GarbageBytes-rc.taken.GarbageBytes > enough || room != engine.Ample && now.Destroyed != rc.taken.Destroyed
+	// A store that takes no more entries would otherwise keep the files that its last burst has left.
+	shrinks := rc.disk.Room() >= engine.Full && rc.disk.LogIsLarge()
 	// With less room, garbage is worth compacting that was not before.
-	if (due || share > max(rc.takenShare, garbageShare)) && len(rc.pending) == 0 {
+	if (due || shrinks || share > max(rc.takenShare, garbageShare)) && len(rc.pending) == 0 {
 		rc.pending, rc.taken, rc.takenShare = rc.takeWaste(share), now, share
 	}
-	if len(rc.pending) > 0 && rc.disk.CompactWithin(ctx, rc.pending...) {
+	if (shrinks || len(rc.pending) > 0) && rc.disk.CompactWithin(ctx, rc.pending...) {
 		rc.pending = nil
 	}
 }

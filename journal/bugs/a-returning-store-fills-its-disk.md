@@ -1,9 +1,11 @@
-# A nearly full store that returns fills its disk
+# A nearly full store that returned filled its disk
 
-**Found by** a tester of full disks. It is still open.
+**Found by** a tester of full disks.
 
-**Symptom.** Three disks of 100 MiB were full, and one store was down during the deletes. On its return it ran out of room and exited in all of five runs, and stayed stopped in four, though its peers were mostly empty by then. Larger disks were not tried.
+**Symptom.** Three disks of 100 MiB were full, and one store was down during the deletes. On its return it ran out of room and exited in all of five runs, and stayed stopped in four, though its peers were mostly empty by then.
 
-**Likely cause.** It has not been traced. Only snapshots claim room, and [a full follower still takes every entry](a-full-follower-fills-up.md). Nearly all failed writes were to the Raft log. No fix has been tried.
+**Cause.** Only snapshots claimed room. A follower took every entry, and a catch-up brings up to 16 MiB for each range at once, which it wrote three times over before any of it could be freed.
 
-**Test.** It has none.
+**Fix.** [A follower stores only what it has room for](../followers-without-room.md).
+
+**Tests.** `TestAFollowerCountsWhatItHasTakenSinceItsDiskWasMeasured` and `TestWhatTheLogHasYetToWriteCountsAsUsed`. In the case that first showed it, no store exits now, and all three end with 92 MiB free.

@@ -12,8 +12,6 @@ Any stage, a restore's too, fails at a quarter of the reserve, and the store the
 We did not refuse every snapshot whose size does not fit. That size is a guess from before compression, so a store with enough room could have been refused for ever. One alone may always try.
 Nor does a store delete its old replica to make room, since it may have acknowledged entries that only one other disk has.
 
-**Cost.** A store with no room for one copy of a range stays behind in that range until it has, or the range is split. Its log says so.
+**Cost.** A store with no room for one copy of a range stayed behind until somebody split that range. Now [it has control do so](../followers-without-room.md#a-range-that-does-not-fit-twice).
 
 **Tests.** `TestAStageFailsBeforeItFillsTheDisk`, `TestStagesDoNotCountOnTheSameRoom`, `TestStagedFilesDoNotKeepAStoreFromStarting` and `TestNobodyCountsOnTheRoomThatAFlushWillTake`.
-
-**Still open.** `TestAStoreReplacesARangeThatItHasNoRoomToCopy` shows that cost in the engine.

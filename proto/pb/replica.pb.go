@@ -208,7 +208,9 @@ type SnapshotHeader struct {
 	// The sender may have collected garbage up to here.
 	Horizon uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// After a restart, it may hold the versions of later entries, up to this one.
-	ReplayTo      uint64 `protobuf:"varint,7,opt,name=replay_to,json=replayTo,proto3" json:"replay_to,omitempty"`
+	ReplayTo uint64 `protobuf:"varint,7,opt,name=replay_to,json=replayTo,proto3" json:"replay_to,omitempty"`
+	// The range has a quorum without the receiver.
+	Optional      bool `protobuf:"varint,8,opt,name=optional,proto3" json:"optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *SnapshotHeader) GetReplayTo() uint64 {
 		return x.ReplayTo
 	}
 	return 0
+}
+
+func (x *SnapshotHeader) GetOptional() bool {
+	if x != nil {
+		return x.Optional
+	}
+	return false
 }
 
 type SnapshotChunk struct {
@@ -1194,7 +1203,7 @@ const file_replica_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x03 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vwhole_since\x18\x04 \x01(\x04R\n" +
-	"wholeSince\"\xe2\x01\n" +
+	"wholeSince\"\xfe\x01\n" +
 	"\x0eSnapshotHeader\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.rangefeed.v1.PeerProcessR\x06sender\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1202,7 +1211,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12.\n" +
 	"\x05image\x18\x05 \x01(\v2\x18.rangefeed.v1.RangeImageR\x05image\x12\x18\n" +
 	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\x12\x1b\n" +
-	"\treplay_to\x18\a \x01(\x04R\breplayTo\"o\n" +
+	"\treplay_to\x18\a \x01(\x04R\breplayTo\x12\x1a\n" +
+	"\boptional\x18\b \x01(\bR\boptional\"o\n" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +

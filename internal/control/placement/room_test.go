@@ -3,6 +3,8 @@ package placement
 import (
 	"strings"
 	"testing"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestAStoreThatIsShortOfRoomIsGivenNoReplica(t *testing.T) {
@@ -77,5 +79,18 @@ func TestBalanceAsksNoDamagedLeaderForASnapshot(t *testing.T) {
 	w.add(1, "spare")
 	if w.settle(); w.moves > 0 {
 		t.Errorf("there were %d moves", w.moves)
+	}
+}
+
+func TestARangeIsSplitForAStoreThatCannotCopyItOnlyAsThatStoreSawIt(t *testing.T) {
+	w := newWorld(t, 2, 1, 1, 1)
+	w.settle()
+	r := w.dir.ByID(1)
+	for _, version := range []uint64{r.Version - 1, r.Version} {
+		w.stores[0].Unwieldy = []*pb.Range{{Id: r.Id, Version: version}}
+		w.planner.Observe(w.now, w.stores)
+		if tasks := w.planner.Upkeep(); (len(tasks) == 1 && tasks[0].Reason == SplitBySize) != (version == r.Version) {
+			t.Errorf("a store that saw version %d of %v leads to %v", version, r, tasks)
+		}
 	}
 }

@@ -54,6 +54,13 @@ func (p *Planner) Upkeep() []*Task {
 			}
 		}
 	}
+	for id := range p.stores {
+		for _, named := range p.stores[id].Unwieldy {
+			if r := p.dir.ByID(named.Id); r != nil && r.Version == named.Version && p.stores[id].Up && p.idle(r) {
+				begin(NewTask(SplitBySize, Goal{}, r))
+			}
+		}
+	}
 	walked := 0
 	var left *directory.Range
 	for r := range p.dir.Overlapping(span.Span{Start: p.cursor}) {

@@ -62,11 +62,14 @@ func (e *Pebble) unclaimedLocked() (free, reserve uint64) {
 
 // ClaimStage is NewStage for keys and values of about size bytes. Stages are open together only if all fit above the reserve.
 // One alone may always try, since the size is a guess and tables are compressed, unless one as small has just failed.
-func (e *Pebble) ClaimStage(ctx context.Context, size uint64, bounds ...Bounds) (Stage, error) {
+func (e *Pebble) ClaimStage(ctx context.Context, size uint64, need Need, bounds ...Bounds) (Stage, error) {
+	if e.Space().For(need) == 0 { // A small stage never looks at the disk again.
+		return nil, ErrNoRoom
+	}
 	ctx, cancel := context.WithTimeout(ctx, claimPatience)
 	defer cancel()
 	s := e.newStage(buffer{bounds: bounds})
-	for !s.begin(size) {
+	for s.need = need; !s.begin(size); {
 		if !sleep.For(ctx, claimInterval) {
 			return nil, ErrRoomClaimed
 		}
@@ -102,7 +105,7 @@ func (s *pebbleStage) checkRoom(bytes int) error {
 		return nil
 	}
 	free, reserve := s.e.unclaimed()
-	if reserve > 0 && free < reserve/stageShare+s.unchecked {
+	if s.unchecked > (Space{free, reserve}).For(s.need) {
 		s.e.crampedSize.Store(s.size)
 		s.e.crampedAt.Store(new(time.Now()))
 		return ErrNoRoom

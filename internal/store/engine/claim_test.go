@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAStageFailsBeforeItFillsTheDisk(t *testing.T) {
@@ -32,7 +30,7 @@ func TestAStageFailsBeforeItFillsTheDisk(t *testing.T) {
 func TestStagesDoNotCountOnTheSameRoom(t *testing.T) {
 	t.Parallel()
 	e := open(t, newSmallDisk(vfs.NewMem(), 100<<20))
-	claim := func(size uint64) (Stage, error) { return e.ClaimStage(t.Context(), size, Prefixed(LockPrefix)) }
+	claim := func(size uint64) (Stage, error) { return e.ClaimStage(t.Context(), size, Needed, Prefixed(LockPrefix)) }
 	first, err := claim(50 << 20)
 	check(t, err)
 	small, err := claim(10 << 20)
@@ -107,35 +105,18 @@ func TestAFullDiskGetsBackTheRoomOfAFewDeletedValues(t *testing.T) {
 	}
 }
 
-func TestAStoreReplacesARangeThatItHasNoRoomToCopy(t *testing.T) {
+func TestAStageThatCanBeDoneWithoutLeavesRoomToCollectGarbage(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A store with no room for one copy of a range stays behind", "no room for a snapshot as large as the replica") {
-		return
-	}
-	disk := newSmallDisk(vfs.NewMem(), 100<<20)
+	disk := newSmallDisk(vfs.NewMem(), 20<<20)
 	e := open(t, disk)
-	install := func() error {
-		stage, value := e.NewStage(Prefixed(LockPrefix)), make([]byte, 1<<14)
-		defer stage.Discard()
-		for i := range uint32(2 << 10) {
-			_, _ = rand.Read(value) // It never fails.
-			if err := stage.Set(binary.BigEndian.AppendUint32([]byte{LockPrefix}, i), value); err != nil {
-				return err
-			}
-		}
-		err := stage.Finish()
-		if err == nil {
-			e.Install(stage, nil)
-			e.Sync()()
-			e.DB() // That waits for the installation.
-		}
-		return err
-	}
-	check(t, install())
-	disk.size.Store(disk.used("data") + 20<<20) // The range has 32 MiB.
-	err := install()
-	if errors.Is(err, ErrNoRoom) {
-		t.Fatal("the store has no room for a snapshot as large as the replica that it replaces")
-	}
+	stage, err := e.ClaimStage(t.Context(), 1<<30, Optional, Prefixed(LockPrefix))
 	check(t, err)
+	defer stage.Discard()
+	for i, value := uint32(0), make([]byte, 10_000); err == nil; i++ {
+		_, _ = rand.Read(value) // It never fails.
+		err = stage.Set(binary.BigEndian.AppendUint32([]byte{LockPrefix}, i), value)
+	}
+	if left := e.Space(); !errors.Is(err, ErrNoRoom) || left.For(Needed) == 0 {
+		t.Errorf("the stage ended with %v, and left %+v", err, left)
+	}
 }

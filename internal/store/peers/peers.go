@@ -162,8 +162,8 @@ func (s *Set) Receive(header *support.Header) (*Peer, support.News) {
 	return p, news
 }
 
-// HasRoom reports whether a quorum of a range's voters is alive and less full than limit. A follower cannot
-// refuse what its leader sends, so without this a leader with a larger disk would fill a quorum for good.
+// HasRoom reports whether a quorum of a range's voters is alive and less full than limit.
+// Without this a leader with a larger disk would propose what no quorum can store.
 func (s *Set) HasRoom(desc *pb.Range, limit support.Fullness) bool {
 	return desc.HasQuorum(func(id uint64) bool { return s.Local(id) || s.Alive(id) && s.Of(id).fullness < limit })
 }
@@ -175,3 +175,6 @@ func (s *Set) Full(replica uint64) bool {
 	}
 	return s.Of(replica).fullness >= support.Full
 }
+
+// Spent reports whether the store of another replica has no room for writes that can be done without.
+func (s *Set) Spent(replica uint64) bool { return s.Of(replica).fullness >= support.Spent }

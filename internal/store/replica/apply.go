@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
+	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
@@ -51,7 +52,9 @@ type applier struct {
 
 // apply carries out one committed entry, and adds the outcome of its proposal to the results.
 func (ap *applier) apply(r *replica, e *raftpb.Entry) {
-	r.applied = e.GetIndex()
+	if r.applied = e.GetIndex(); !r.gone {
+		ap.replicas.unappliedBytes -= len(e.Data) + logstore.EntryOverheadBytes
+	}
 	data, tookEffect := e.Data, false
 	switch {
 	case !r.member() || ap.ended:

@@ -3,8 +3,6 @@ package replica
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 )
 
@@ -44,7 +42,7 @@ func (rep *replication) resumeSending(p *peers.Peer) {
 	rep.eachLedWith(p, func(r *replica, id uint64) {
 		r.leader.follower(id).inBacklog, b.ranges = true, append(b.ranges, r)
 		r.reportUnreachable(id)
-		rep.peers.Send(&peers.Message{Range: r.rangeID, To: id, From: r.id, Term: r.term, RaftType: raftpb.MsgHeartbeat})
+		rep.nameLeader(r, id)
 	})
 	rep.sendBacklog(p)
 }
@@ -82,7 +80,7 @@ func (rep *replication) sendBacklog(p *peers.Peer) {
 // hasQuorumWithout reports whether r has a quorum that is up to date without one replica.
 func (rep *replication) hasQuorumWithout(r *replica, id uint64) bool {
 	return r.desc.HasQuorum(func(voter uint64) bool {
-		return voter == r.id || voter != id && rep.peers.Alive(voter) && !r.leader.follower(voter).inBacklog
+		return voter == r.id || voter != id && rep.peers.Alive(voter) && !rep.peers.Spent(voter) && !r.leader.follower(voter).inBacklog
 	})
 }
 

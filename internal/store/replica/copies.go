@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 )
 
 // A snapshot is of use only with the entries that follow it. So those are kept apart from the limit
@@ -24,6 +26,7 @@ var errCopying = fmt.Errorf("%w: the range is written faster than a new replica 
 // copies keeps the entries that followers will need after their snapshots.
 type copies struct {
 	*base
+	peers    *peers.Set
 	replicas *registry
 
 	underWay []*rangeCopy
@@ -76,7 +79,7 @@ func (cp *copies) isOver(c *rangeCopy) bool {
 		}
 		c.goal, c.dueAt = r.applied, cp.clock.Now+maxCopyLag
 	}
-	return match >= r.applied || c.installed && cp.clock.Now-c.movedAt > copyPatience
+	return match >= r.applied || c.installed && (cp.clock.Now-c.movedAt > copyPatience || cp.peers.Spent(c.To))
 }
 
 // ranges returns the ranges that are being copied, the longest log first, and the size of their logs.

@@ -194,7 +194,7 @@ func (d *driver) sendRaft(r *replica, m *raftpb.Message) {
 	case raftpb.MsgApp:
 		d.replication.sendAppend(r, m)
 	case raftpb.MsgSnap:
-		d.env.SendSnapshot(Transfer{Range: r.rangeID, To: m.GetTo(), term: m.GetTerm()})
+		d.replication.sendSnapshot(r, Transfer{Range: r.rangeID, To: m.GetTo(), term: m.GetTerm()})
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		switch {
 		case r.leader != nil: // It is a new range, which has inherited its leader.

@@ -18,6 +18,7 @@ type inbox struct {
 	rejoin      *rejoin.Tracker
 	parting     *parting.Tracker
 	replicas    *registry
+	storage     *storage
 	roles       *roles
 	replication *replication
 	merges      *merges
@@ -128,6 +129,7 @@ func (in *inbox) receiveRaft(r *replica, m *peers.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.Term >= r.term {
 			r.shared = max(r.shared, m.Shared)
+			in.storage.trimToRoom(r, m)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !r.gone && r.outranks(m) {

@@ -9,9 +9,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/recent"
+	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -53,11 +53,31 @@ func (h *Host) Synced() { h.storage.finishSync(h.driver.release) }
 
 // SetRoom says how much room the store's disk has. Its peers hear of that in every frame.
 func (h *Host) SetRoom(room engine.Room) {
-	h.scheduler.room = room
-	if !h.speaks(version.Recorded) {
-		room = min(room, engine.Full)
+	h.storage.room.level = room
+	h.storage.announceRoom()
+}
+
+// SetSpace takes a measurement of the store's disk, and what AppliedBytes had returned before that was made.
+func (h *Host) SetSpace(space engine.Space, appliedBytes int) {
+	h.storage.room.space, h.storage.room.measuredAt = space, appliedBytes
+	h.storage.announceRoom()
+}
+
+// AppliedBytes counts the entries that will write no more than the engine has been given, and than LockedBytes says.
+func (h *Host) AppliedBytes() int {
+	h.storage.disk.Commit()
+	return h.replicas.appendedBytes - h.replicas.unappliedBytes
+}
+
+// Spent reports whether the host tells its peers that it has no room for what can be done without.
+func (h *Host) Spent() bool { return h.peers.Self.Fullness >= support.Spent }
+
+// RangeBytes returns the size of this store's replica of a range, or 0.
+func (h *Host) RangeBytes(rangeID uint64) uint64 {
+	if r := h.replicas.byID[rangeID]; r != nil && r.desc != nil {
+		return r.table.Bytes
 	}
-	h.peers.Self.Fullness = fullnessOf(room)
+	return 0
 }
 
 // SaveAll empties the journal now. The host does so by itself only after entries, and not after sweeps or snapshots.

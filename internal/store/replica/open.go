@@ -55,7 +55,7 @@ func assemble(cfg Config) *Host {
 	h.lifecycle = &lifecycle{
 		base: b, peers: h.peers, rejoin: h.rejoin, results: results, replicas: h.replicas, storage: h.storage, roles: h.roles,
 	}
-	h.copies = &copies{base: b, replicas: h.replicas}
+	h.copies = &copies{base: b, peers: h.peers, replicas: h.replicas}
 	h.replication = &replication{base: b, peers: h.peers, replicas: h.replicas, copies: h.copies, backlogs: map[uint64]*backlog{}}
 	h.applier = &applier{
 		base: b, peers: h.peers, rejoin: h.rejoin, quota: h.quota, resolver: h.resolver, pusher: h.pusher, recent: h.recent,
@@ -95,12 +95,12 @@ func assemble(cfg Config) *Host {
 	}
 	h.snapshots = &snapshots{
 		base: b, peers: h.peers, replicas: h.replicas, storage: h.storage, copies: h.copies, driver: h.driver,
-		rejoiner: h.rejoiner, elections: h.elections, remover: h.remover, parting: h.parting,
+		rejoiner: h.rejoiner, elections: h.elections, remover: h.remover, parting: h.parting, replication: h.replication,
 	}
 	h.inbox = &inbox{
 		base: b, peers: h.peers, rejoin: h.rejoin, replicas: h.replicas, roles: h.roles, replication: h.replication,
 		merges: h.merges, driver: h.driver, rejoiner: h.rejoiner, handover: h.handover, elections: h.elections,
-		remover: h.remover, parting: h.parting,
+		remover: h.remover, parting: h.parting, storage: h.storage,
 	}
 	h.collector = &collector{base: b, replicas: h.replicas, storage: h.storage, spared: timestamp.Max}
 	h.upkeep = &upkeep{

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/rejoin"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
@@ -21,6 +22,8 @@ type registry struct {
 	byID     map[uint64]*replica
 	byKey    *btree.BTreeG[*replica] // Those that have data, by start key.
 	logBytes int                     // Of all their logs.
+	// appendedBytes counts the entries that have come into those logs. unappliedBytes of them have yet to be applied.
+	appendedBytes, unappliedBytes int
 
 	dirty        set  // Raft has news.
 	replicating  set  // A leader whose followers do not have everything.
@@ -52,7 +55,13 @@ func (reg *registry) remove(r *replica) {
 	if r.desc != nil {
 		reg.byKey.Delete(r)
 	}
+	reg.dropLog(r)
+}
+
+// dropLog takes r's log out of the totals.
+func (reg *registry) dropLog(r *replica) {
 	reg.logBytes -= r.log.Bytes
+	reg.unappliedBytes -= logstore.SizeOf(r.log.After(r.applied))
 }
 
 // floor returns the last replica with data that starts at or below key.
@@ -160,7 +169,8 @@ func (reg *registry) rejoinStates(yield func(*rejoin.State) bool) {
 
 // extend adds entries to r's log in memory.
 func (reg *registry) extend(r *replica, entries []*raftpb.Entry) {
-	reg.logBytes += r.log.Append(entries)
+	grown := r.log.Append(entries)
+	reg.logBytes, reg.appendedBytes, reg.unappliedBytes = reg.logBytes+grown, reg.appendedBytes+grown, reg.unappliedBytes+grown
 }
 
 // truncate drops r's entries up to index from memory.

@@ -48,10 +48,14 @@ type follower struct {
 	// match has not moved since stalledAt, unless that is zero.
 	match     uint64
 	stalledAt time.Duration
+	// stuckSince is the same, except that a probe does not end it.
+	stuckSince time.Duration
 	// inBacklog says that it has been away, and awaits its turn. See backlog.go.
 	inBacklog bool
 	// bulkyRound is the first round of probes to follow the last bulky entries that it was sent.
 	bulkyRound uint64
+	// offerAt is when it is next offered a snapshot, if it has no room for entries. See follower_room.go.
+	offerAt time.Duration
 }
 
 func (l *leadership) follower(id uint64) *follower {
@@ -82,12 +86,21 @@ func (rep *replication) caughtUp(r *replica, id uint64) bool {
 // the messages of a write. One heartbeat at a later tick does for them all, and
 // draws no answer. A change to the range itself cannot wait for that.
 func (rep *replication) sendAppend(r *replica, m *raftpb.Message) {
+	if rep.withholds(r, m.GetTo()) && slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return len(e.Data) > 0 }) {
+		rep.nameLeader(r, m.GetTo())
+		return
+	}
 	if r.leader != nil && logstore.SizeOf(m.Entries) > bulkyBytes {
 		r.leader.follower(m.GetTo()).bulkyRound = rep.peers.NextRound()
 	}
 	if len(m.Entries) > 0 || r.leader == nil || r.leader.adminInFlight || !r.group.steady && r.progress(m.GetTo()).State != tracker.StateReplicate {
 		rep.deliver(r, m)
 	}
+}
+
+// nameLeader tells a follower who leads, and no more.
+func (rep *replication) nameLeader(r *replica, id uint64) {
+	rep.peers.Send(&peers.Message{Range: r.rangeID, To: id, From: r.id, Term: r.term, RaftType: raftpb.MsgHeartbeat})
 }
 
 // probeFollower makes Raft find out afresh what a follower lacks. It stands in for
@@ -173,6 +186,12 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 		if heartbeat, due := r.heartbeatFor(f, p.Match); due {
 			heartbeats = append(heartbeats, heartbeat)
 		}
+		if p.Match != f.match {
+			f.match, f.stalledAt, f.stuckSince = p.Match, 0, 0
+		}
+		if f.stuckSince == 0 && p.Match < r.log.Last() {
+			f.stuckSince = rep.clock.Now
+		}
 		// A peer that comes back is probed then, and a snapshot's end is reported.
 		if !rep.peers.Alive(id) || f.inBacklog || p.State == tracker.StateSnapshot || p.State == tracker.StateReplicate && p.Match == r.log.Last() {
 			f.stalledAt = 0
@@ -183,8 +202,8 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 		if p.State == tracker.StateProbe {
 			patience = probeAgainAfter
 		}
-		if f.stalledAt == 0 || p.Match != f.match {
-			f.match, f.stalledAt = p.Match, rep.clock.Now
+		if f.stalledAt == 0 {
+			f.stalledAt = rep.clock.Now
 		} else if rep.clock.Now-f.stalledAt >= patience {
 			f.stalledAt, stalled = 0, append(stalled, id)
 		}
@@ -204,7 +223,14 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 		}
 	}
 	for _, id := range stalled {
-		rep.probeFollower(r, id)
+		if rep.peers.Spent(id) {
+			rep.offerSnapshot(r, id)
+		}
+		if rep.withholds(r, id) {
+			r.reportUnreachable(id)
+		} else {
+			rep.probeFollower(r, id)
+		}
 	}
 	return again || l.transferUntil != 0
 }
@@ -258,6 +284,9 @@ func (rep *replication) deliver(r *replica, m *raftpb.Message) {
 		// Only heartbeats announce commits then. So a follower applies several entries in a row, and
 		// finds the range, and the locks that they release, in the processor's caches. See journal/peak.md.
 		out.Commit = min(out.Commit, r.shared)
+	}
+	if out.RaftType == raftpb.MsgApp && r.leader != nil {
+		out.Hint = rep.roomHint(r, &out)
 	}
 	rep.peers.Send(&out)
 }

@@ -37,12 +37,14 @@ func fullnessOf(room engine.Room) support.Fullness {
 
 // lackOfRoom returns why c may not write to r unless it frees a lock, or nil.
 func (sch *scheduler) lackOfRoom(r *replica, c *txn.Command) error {
-	own := fullnessOf(sch.room)
+	own := fullnessOf(sch.storage.room.level)
 	// Disks of one size fill at about the same time. A leader that is nearly there does not end the first of them for the little that it could still take.
-	outruns := sch.room == engine.Short && slices.ContainsFunc(r.desc.Voters, func(id uint64) bool { return sch.peers.Full(id) && sch.peers.Alive(id) })
+	outruns := sch.storage.room.level == engine.Short && slices.ContainsFunc(r.desc.Voters, func(id uint64) bool { return sch.peers.Full(id) && sch.peers.Alive(id) })
 	switch {
 	case own >= support.Spent:
 		return errDiskSpent
+	case !sch.storage.fits(len(sch.proposed)+c.Bytes, engine.Needed):
+		return errDiskFull
 	case own == support.Roomy && !outruns && sch.peers.HasRoom(r.desc, support.Full):
 		return nil
 	case !sch.peers.HasRoom(r.desc, support.Spent):

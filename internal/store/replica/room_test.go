@@ -8,7 +8,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
@@ -153,20 +152,5 @@ func TestWhatAFullStoreRefusesTakesNoRoom(t *testing.T) {
 			}
 			c.delete("old")
 		})
-	}
-}
-
-func TestAFullFollowerTakesNoMoreValues(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A full follower beside a leader with ample room fills up and stops", "the full follower has stored a new value") {
-		return
-	}
-	c := newRig(t, 3)
-	c.lead("k", 1)
-	c.nodes[2].host.SetRoom(engine.Full)
-	c.run(time.Second)
-	c.tryPut("k")
-	if c.run(time.Second); len(c.nodes[2].versions("k")) > 0 {
-		t.Error("the full follower has stored a new value")
 	}
 }

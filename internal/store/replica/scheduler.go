@@ -9,7 +9,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/admission"
-	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/latch"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
 	"github.com/rangefeed/rangefeed/internal/store/parts"
@@ -46,7 +45,6 @@ type scheduler struct {
 	wokenAt    timestamp.TS // The highest fence when those who wait for a higher one were last woken.
 	sequenced  timestamp.TS // What the parts' Sequenced was then.
 	ahead      ahead
-	room       engine.Room // Of this store's disk.
 	// hotKeys paces the prewrites that lose, and idleKeys other requests that get nowhere.
 	hotKeys, idleKeys admission.HotKeys
 	crowding          float64 // The part of their prewrites that the limit on open transactions costs most writers.

@@ -36,6 +36,7 @@ type storage struct {
 	replicas *registry
 
 	disk *logstore.Journal
+	room diskRoom
 	// recorded mirrors the engine's records of ranges, those of removed replicas too, so that the loop need not read them.
 	recorded map[uint64]briefRecord
 

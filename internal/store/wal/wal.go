@@ -66,7 +66,7 @@ type Log struct {
 	current *file
 	next    *file // Nil until Tidy has made it.
 
-	bytes atomic.Int64
+	bytes, unwritten atomic.Int64
 }
 
 // Open visits the records from number from on, in order, and returns a log that continues
@@ -131,7 +131,9 @@ func (l *Log) scan(from uint64, load func(*file, []byte) ([]byte, error), visit 
 func (l *Log) Append(record []byte) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	before := len(l.frame)
 	l.frame = append(binary.AppendUvarint(l.frame, uint64(len(record))), record...)
+	l.unwritten.Add(int64(len(l.frame) - before))
 	l.last++
 	return l.last
 }
@@ -149,6 +151,9 @@ func (l *Log) Buffered() int {
 	defer l.mu.Unlock()
 	return len(l.frame) - headerBytes
 }
+
+// Unwritten returns the bytes that the files have yet to get.
+func (l *Log) Unwritten() uint64 { return uint64(l.unwritten.Load()) }
 
 // Bytes returns the size of the log's files.
 func (l *Log) Bytes() uint64 { return uint64(l.bytes.Load()) }
@@ -191,6 +196,7 @@ func (l *Log) writeFrame() error {
 	if _, err := f.handle.Write(frame); err != nil {
 		return err
 	}
+	l.unwritten.Add(-int64(len(frame) - headerBytes))
 	if err := f.handle.SyncData(); err != nil {
 		return err
 	}

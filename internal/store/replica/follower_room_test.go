@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+)
+
+// leave has n find so much of a reserve of a million bytes free.
+func (n *node) leave(room engine.Room, free uint64) {
+	n.host.SetRoom(room)
+	n.host.SetSpace(engine.Space{Free: free, Reserve: 1_000_000}, n.host.AppliedBytes())
+	n.rig.run(200 * time.Millisecond)
+}
+
+func TestASpentFollowerTakesNoMoreValuesUntilItHasRoom(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.lead("k", 1)
+	follower := c.nodes[2]
+	follower.leave(engine.Spent, 599_000)
+	c.put("k")
+	c.lead("k", 3)
+	c.put("k")
+	if c.run(offerInterval / 2); len(follower.versions("k")) > 0 || follower.replica("k").lead != c.nodes[3].replica("k").id {
+		t.Fatal("the follower has stored a new value, or does not know its leader")
+	}
+	follower.leave(engine.Ample, 2_000_000)
+	c.until("it has caught up", func() bool { return len(follower.versions("k")) == 2 })
+	if unapplied := follower.host.replicas.unappliedBytes; unapplied != 0 || follower.host.Stats().SnapshotsInstalled > 0 {
+		t.Errorf("it has needed a snapshot, or counts %d bytes as not applied", unapplied)
+	}
+}
+
+// A catch-up comes faster than the disk is measured.
+func TestAFollowerCountsWhatItHasTakenSinceItsDiskWasMeasured(t *testing.T) {
+	t.Parallel()
+	const writes = 50
+	c := newRig(t, 3)
+	c.lead("k", 1)
+	follower := c.nodes[2]
+	follower.leave(engine.Full, 605_000)
+	c.isolate(2)
+	for range writes {
+		c.put("k")
+	}
+	c.heal()
+	c.run(offerInterval / 2)
+	if taken := len(follower.versions("k")); taken == 0 || taken == writes || !follower.host.Spent() {
+		t.Fatalf("it has taken %d of %d values, and says that it is spent: %t", taken, writes, follower.host.Spent())
+	}
+	if follower.leave(engine.Full, 900_000); follower.host.Spent() {
+		t.Error("it still says that it is spent")
+	}
+	c.until("it has caught up", func() bool { return len(follower.versions("k")) == writes })
+}
+
+func TestARangeThatNeedsASpentFollowerCanStillEndItsLocks(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.lead("k", 1)
+	c.nodes[2].leave(engine.Spent, 599_000)
+	first, second := c.client().lock("first"), c.client().lock("second")
+	c.isolate(3)
+	first.commit("first", c.now()) // That takes the locks too, which it has not been sent.
+	c.nodes[2].leave(engine.Spent, 100_000)
+	second.commit("second", c.now())
+}
+
+func TestASpentFollowerIsOfferedASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.lead("k", 1)
+	follower := c.nodes[2]
+	follower.leave(engine.Spent, 599_000)
+	for n := range uint64(2) {
+		c.put("k")
+		c.until("it is offered one", func() bool { return follower.host.Stats().SnapshotsInstalled > n })
+	}
+}
+
+func TestAFollowerTakesNoPartOfABacklogThatItCannotFinish(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.lead("k", 1)
+	follower := c.nodes[2]
+	follower.leave(engine.Spent, 402_000)
+	for range 50 {
+		c.put("k")
+	}
+	before := follower.replica("k").log.Last()
+	c.isolate(3)
+	c.until("the range needs it", func() bool {
+		return !c.nodes[1].host.replication.withholds(c.nodes[1].replica("k"), follower.replica("k").id)
+	})
+	if c.run(offerInterval * 2 / 3); follower.replica("k").log.Last() > before {
+		t.Error("it has taken some entries")
+	}
+}

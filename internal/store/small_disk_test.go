@@ -1,0 +1,151 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+)
+
+const smallDiskBytes, smallDiskRowBytes = 50 << 20, 100 << 10
+
+// A meteredDisk has what the files in dir leave of smallDiskBytes.
+type meteredDisk struct {
+	vfs.FS
+	dir      string
+	overflow atomic.Bool
+}
+
+func (d *meteredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	var used uint64
+	seen := map[uint64]bool{} // An ingested table has two names for a while.
+	err := filepath.Walk(d.dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() { // Files come and go.
+			if inode := info.Sys().(*syscall.Stat_t).Ino; !seen[inode] {
+				seen[inode], used = true, used+uint64(info.Size())
+			}
+		}
+		return nil
+	})
+	if used > smallDiskBytes {
+		d.overflow.Store(true)
+	}
+	return vfs.DiskUsage{TotalBytes: smallDiskBytes, AvailBytes: smallDiskBytes - min(used, smallDiskBytes)}, err
+}
+
+// An unevenCluster has two stores with ample disks, and a third with a small one.
+type unevenCluster struct {
+	*testing.T
+	ctx     context.Context
+	control *controltest.Cluster
+	stores  []*gaugedStore
+	db      *kv.DB
+}
+
+func startUnevenCluster(t *testing.T) *unevenCluster {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	t.Cleanup(cancel)
+	c := &unevenCluster{T: t, ctx: ctx, control: controltest.Start(t, controltest.Options{})}
+	for range 3 {
+		c.stores = append(c.stores, addGaugedStore(t, c.control, ampleBytes))
+	}
+	c.awaitReady()
+	small := c.stores[2]
+	small.stop()
+	small.metered = &meteredDisk{FS: vfs.Default, dir: small.dir}
+	small.start(0)
+	c.awaitReady()
+	var err error
+	c.db, err = kv.Connect(ctx, kv.Config{Control: c.control.Addresses()})
+	must(t, err)
+	t.Cleanup(func() { c.db.Close() })
+	return c
+}
+
+func (c *unevenCluster) retry(what string, try func() error) {
+	c.Helper()
+	for {
+		err, small := try(), c.stores[2]
+		switch {
+		case small.metered != nil && small.metered.overflow.Load():
+			c.Fatal("the store has written more than its disk holds")
+		case err == nil:
+			return
+		case !sleep.For(c.ctx, 50*time.Millisecond):
+			log, _ := os.ReadFile(small.log.Name())
+			c.Fatalf("%s: %v\n%s", what, err, log[max(len(log)-4000, 0):])
+		}
+	}
+}
+
+func (c *unevenCluster) awaitReady() {
+	c.Helper()
+	c.retry("all replicas catch up", func() error {
+		_, err := c.control.Admin().WaitReady(c.ctx, len(c.stores), 0)
+		return err
+	})
+}
+
+func (c *unevenCluster) write(from, to int, deletes bool) {
+	c.Helper()
+	for row := from; row < to; row++ {
+		w := kv.Write{Key: fmt.Appendf(nil, "%04d", row), Delete: deletes}
+		if !deletes {
+			w.Value = make([]byte, smallDiskRowBytes)
+			_, _ = rand.Read(w.Value) // It never fails.
+		}
+		c.retry("a write", func() error { // The small store refuses them until it has handed over its leaders.
+			_, err := c.db.Write(c.ctx, w)
+			return err
+		})
+	}
+}
+
+func TestAFollowerThatIsOutgrownStaysUpAndCatchesUpOnceItsRangeHasShrunk(t *testing.T) {
+	t.Parallel()
+	const rows = smallDiskBytes / smallDiskRowBytes * 6 / 5
+	c := startUnevenCluster(t)
+	c.write(0, rows, false)
+	c.write(0, rows*3/4, true)
+	status, err := c.control.Admin().Status(c.ctx)
+	must(t, err)
+	c.retry("a collection", func() error {
+		_, err := c.control.Admin().ForceGC(c.ctx, status.Now)
+		return err
+	})
+	c.awaitReady()
+}
+
+func TestAStoreReplacesARangeThatItHasNoRoomToCopy(t *testing.T) {
+	t.Parallel()
+	const rows = smallDiskBytes / smallDiskRowBytes * 3 / 5
+	c := startUnevenCluster(t)
+	c.write(0, rows, false)
+	c.awaitReady()
+	c.stores[2].stop()
+	c.write(rows, rows+10, false)
+	for _, s := range c.stores[:2] { // They forget the entries that the third lacks.
+		running := s.current.Load()
+		get(running, func() bool { running.host.SaveAll(); return true })
+		s.stop()
+		s.start(ampleBytes)
+	}
+	c.stores[2].start(0)
+	c.awaitReady()
+	small := c.stores[2].current.Load()
+	if stats, _ := get(small, small.host.Stats); stats.SnapshotsInstalled == 0 {
+		t.Error("it has needed no snapshot")
+	}
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/transport"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A snapshot is staged beside the replica that it replaces. A store that has room for either, and not for both, has control
+// split the range. The snapshot of the first part then replaces all of the old replica, which makes room for the other parts.
+// That deletes nothing which is needed: a quorum has committed the split without this store, and so has all that came before.
+
+const (
+	// A range has shrunk if it has lost one part in shrunkShare. Replicas that agree may differ by less.
+	shrunkShare = 32
+	// No range is split for room that is under one part in pieceShare of the reserve.
+	pieceShare = 16
+	// unwieldyFor outlasts the pause between two tries of a snapshot.
+	unwieldyFor = 15 * time.Second
+)
+
+func (s *store) receiveSnapshot(ctx context.Context, first *pb.SnapshotChunk, stream pb.Peer_SnapshotServer) error {
+	onLoop := func(f func() error) error {
+		if refusal, ran := get(s, f); ran {
+			return refusal
+		}
+		return errNotRunning
+	}
+	var held uint64
+	var spent bool
+	if err := onLoop(func() error {
+		held, spent = s.host.RangeBytes(first.Header.GetImage().GetRange().GetId()), s.host.Spent()
+		return s.host.CheckSnapshot(first.Header)
+	}); err != nil {
+		return err
+	}
+	image, space, need := first.Header.Image, s.disk.Space(), engine.Needed
+	fitsInPlace := held > 0 && (image.Bytes < held-held/shrunkShare || !spent && image.Bytes <= held+space.For(engine.Optional))
+	if first.Header.Optional && !fitsInPlace {
+		if need = engine.Optional; spent {
+			return engine.ErrNoRoom
+		}
+	}
+	stage, err := s.disk.ClaimStage(ctx, image.Bytes, need, replica.SnapshotBounds(first.Header)...)
+	if err != nil {
+		return err
+	}
+	incoming := replica.NewIncoming(stage, first.Header)
+	defer incoming.Discard()
+	err = transport.ReceiveSnapshot(first, stream, s.arrivalPace, incoming)
+	if errors.Is(err, engine.ErrNoRoom) {
+		cure := "if that lasts, free some space or add stores"
+		if fitsInPlace && image.Bytes > max(space.For(need)/2, space.Reserve/pieceShare) {
+			cure = "control is asked to split that range"
+			s.unwieldy.set(image.Range)
+			s.reportSoon()
+		}
+		s.node.Log.Warn("put off a copy of a range, which would have filled the disk; "+cure, "range", image.Range.Id, "range_bytes", image.Bytes)
+	}
+	if err != nil {
+		return err
+	}
+	return onLoop(func() error { return s.host.InstallSnapshot(incoming) })
+}
+
+// An unwieldyRange is the last that the store has wanted split. One at a time will do, since the room that it frees may be enough for the others.
+type unwieldyRange struct {
+	mu    sync.Mutex
+	desc  *pb.Range
+	until time.Time
+}
+
+func (u *unwieldyRange) set(desc *pb.Range) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.desc, u.until = desc, time.Now().Add(unwieldyFor)
+}
+
+func (u *unwieldyRange) lately() []*pb.Range {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Now().After(u.until) {
+		return nil
+	}
+	return []*pb.Range{u.desc}
+}

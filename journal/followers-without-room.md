@@ -1,0 +1,46 @@
+# Followers without room
+
+A follower used to store whatever its leader sent. So it [filled up beside larger disks](bugs/a-full-follower-fills-up.md), or [as it caught up](bugs/a-returning-store-fills-its-disk.md).
+Now every entry and every snapshot is admitted by its bytes, and how badly it is needed decides how much of the reserve it must leave.
+
+| Write | It leaves | So that there is room for |
+|---|---|---|
+| One that its range can do without | 60% | Collecting garbage |
+| A committed entry, for a replica that its range needs | 40% | A snapshot that frees more |
+| A snapshot that is needed, or that fits in place of the old replica | 25% | A compaction |
+| An entry that cannot be committed without this store | 6% | The store's own records |
+
+The last must go so far because it may end a lock, and no garbage is collected past a lock. Leaders refuse other writes long before that.
+
+To Raft, an entry that is dropped is a lost message, and a snapshot that it has not asked for is a late one. So neither bears on safety.
+The leader marks what its range can do without. It does not mark what is needed, since a leader of an earlier release marks nothing, and its locks must still end.
+
+## What we tried or rejected
+
+- **Refusing values on the leader for any full follower** would let one small disk stop all writers.
+- **A decision on the leader alone** comes too late. It hears of a disk after a measurement and a frame, and by then has sent a whole catch-up.
+- **A decision on the follower alone** cannot tell whether it is needed, and would be sent a megabyte for each range five times a second. So a leader also withholds entries from a follower that says it would drop them.
+- **Answering an append that was dropped** draws the same entries again at once. The follower takes it as a heartbeat, which has no answer.
+- **Waiting for room** is not enough. The deletes that would make room are behind the values in the log. So the leader offers a snapshot every three seconds, and the follower takes it if the range has shrunk.
+  Cutting the log to force that would cost a follower which finds room by itself a copy of every range.
+- **Calling a follower needed whenever the other lagged** cost it its reserve at each hiccup, and then no snapshot fitted. It is needed only if the other is away, has no room or has stood still for three seconds.
+  Nor does it begin a backlog that it cannot finish.
+- **Our first count missed the log.** It forgot an entry once its sync had begun, though the disk did not have it yet. One run in seven left a store up, but with too little room for any compaction.
+  We infer that this was the cause. The log's unwritten bytes now count, and its spare files are given back even if a compaction has been put off.
+
+## A range that does not fit twice
+
+We did not have a replica delete its data to make room. Its leader would count on entries that it no longer had, which is just how an old disk looks.
+The store has control split the range. The first part's snapshot replaces the whole old replica, by the path of any follower that sleeps through a split.
+A quorum has committed that split without this store, which proves that two other disks have all that it deletes. A store does not ask if the range would not fit even then.
+
+`TestAStoreReplacesARangeThatItHasNoRoomToCopy` now runs stores and control. It used to ask the engine alone, which cannot know whether it may delete anything.
+
+## Cost
+
+- A store without room stays up, so control does not replace it as it does one that is down. It moves replicas off it as for any full store, and `status` is not ready meanwhile.
+- Ranges may be split down to a sixteenth of the reserve. A range with no quorum cannot be split, so a store that is needed for one and cannot copy it still needs room.
+- A write needs three times its size above a quarter of the reserve.
+- Appends, snapshots and a store's report each have a new field, which earlier releases ignore.
+
+`TestWithFullDisks` runs the simulation's storms with disks that fill.
