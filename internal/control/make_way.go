@@ -30,7 +30,7 @@ func (s *server) betterHearing() (peer string, outheard bool) {
 	if !s.oracle.Active() {
 		return "", false
 	}
-	own := s.live.Hearing(s.roster.Local())
+	own := s.hearing()
 	best := own
 	for _, shown := range s.quorum.Shown() {
 		theirs := placement.Hearing{Stores: shown.Stores, Captures: shown.Captures}

@@ -22,7 +22,7 @@ const (
 func (s *server) standIn(ctx context.Context) {
 	var core placement.StandIn
 	every(ctx, hearsayInterval, func() {
-		stores, own := s.live.Stores(s.roster.Local()), s.live.Hearing(s.roster.Local())
+		stores, own := s.live.Stores(s.roster.Local()), s.hearing()
 		word, moreCaptures := quorum.Hearsay{Captures: own.Captures}, false
 		holder, _ := s.oracle.Holder()
 		serving, active := s.serving() == nil, s.oracle.Active()

@@ -7,11 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func damageMark(n *cluster.Node) string { return filepath.Join(n.Dir, "data", "DAMAGED") }
@@ -91,12 +91,9 @@ func TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet(t *t
 	restartTheLastGoodCopy(t, false)
 }
 
-// The move leaves a learner, and each leader ends as it reads the snapshot for that.
+// The move leaves a learner, and each leader meets the damage as it reads the snapshot for that.
 func TestAMoveOfARangeThatNoStoreCanReadDoesNotKeepEndingThem(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A move of a range that none of its stores can read keeps ending them", "the stores have ended") {
-		return
-	}
 	s := startWithTables(t)
 	s.ctx = t.Context()
 	damaged := slices.Clone(s.Stores)
@@ -109,14 +106,30 @@ func TestAMoveOfARangeThatNoStoreCanReadDoesNotKeepEndingThem(t *testing.T) {
 	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 	defer cancel()
 	_, _ = s.admin.Move(ctx, []byte("a"), 0, s.storeAt(spare).ID) // It cannot succeed.
-	for ends, until := 0, time.Now().Add(time.Minute); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+	tried := false
+	for until := time.Now().Add(time.Minute); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
 		for _, n := range damaged {
 			if !n.Running() {
-				if ends++; ends > len(damaged) {
-					t.Fatalf("the stores have ended %d times", ends)
-				}
-				s.check(n.Start())
+				t.Fatalf("a store has ended:\n%s", n.LogTail())
 			}
+			tried = tried || strings.Contains(n.LogTail(), "cannot read a range to copy it")
 		}
 	}
+	if !tried {
+		t.Error("no store has met the damage")
+	}
+}
+
+func TestARangeIsCopiedFromTheOneDamagedStoreThatCanReadIt(t *testing.T) {
+	t.Parallel()
+	s := startWithTables(t)
+	damaged := slices.Clone(s.Stores)
+	s.stopAndMark(damaged...)
+	s.spoilValue(damaged[:2]...)
+	spare, err := s.Add(cluster.Store)
+	s.check(err)
+	s.startNodes(append(damaged, spare)...)
+	s.lead("a", 1)
+	_, err = s.admin.Move(s.ctx, []byte("a"), 2, s.storeAt(spare).ID)
+	s.check(err)
 }

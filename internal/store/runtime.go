@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
 )
 
 const (
@@ -24,7 +25,7 @@ func TuneRuntime(ctx context.Context, memory int64) {
 	}
 	relaxTimers()
 	adviseHugePages(min(memory/4, maxHugeBytes))
-	node.TuneCollector(ctx, memory-programBytes)
+	node.TuneCollector(ctx, memory-programBytes-engine.OutsideHeap(memory))
 }
 
 func setCores(cores int) {

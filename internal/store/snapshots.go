@@ -23,7 +23,32 @@ const (
 	pieceShare = 16
 	// unwieldyFor outlasts the pause between two tries of a snapshot.
 	unwieldyFor = 15 * time.Second
+	// unreadablePause follows a snapshot that has met damage.
+	unreadablePause = 10 * time.Second
 )
+
+func (s *store) sendSnapshot(t replica.Transfer) error {
+	select {
+	case s.snapshotSlots <- struct{}{}:
+		defer func() { <-s.snapshotSlots }()
+	case <-s.ctx.Done():
+		return errNotRunning
+	}
+	snapshot, _ := get(s, func() *replica.Snapshot { return s.host.OpenSnapshot(t) })
+	if snapshot == nil {
+		return errors.New("it is no longer wanted")
+	}
+	return s.transport.SendSnapshot(s.ctx, snapshot.Header, s.snapshotPace, snapshot.Read)
+}
+
+// leaveSnapshotToOthers lets the next voter try its copy. Each does so once, or the lead would go round for ever if none can be read.
+func (s *store) leaveSnapshotToOthers(t replica.Transfer, damage error) {
+	if _, done := s.unreadable.LoadOrStore([2]uint64{t.Range, t.To}, true); !done {
+		s.node.Log.Warn("cannot read a range to copy it, so another of its stores is to try", "range", t.Range, "error", damage)
+		s.do(func() { s.host.PassOn(t.Range) })
+	}
+	s.pause(unreadablePause)
+}
 
 func (s *store) receiveSnapshot(ctx context.Context, first *pb.SnapshotChunk, stream pb.Peer_SnapshotServer) error {
 	onLoop := func(f func() error) error {

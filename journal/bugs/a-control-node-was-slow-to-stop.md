@@ -6,7 +6,9 @@
 Six of the 187 beside paused peers did, and all six were in the same place. Every four seconds, etcd's leader asks each member in turn for its version, and waits 5.6 s for one that is silent.
 A stop waits for that round. With two silent peers that is up to 11.2 s, after half a second for passing on the lead. By our reading, a node that is rejoining can also wait 10 s for a silent peer's list of members.
 
-**Why it is open.** etcd makes those requests without a context, on a transport of its own, and five seconds of their limit are a constant. The only way round is to give up the directory while etcd still writes to it.
-That would gain little. The node has closed its clients' port by then, and could not start again before the silent peer answers or is replaced. To kill it is as safe as any crash.
+**Fix.** etcd makes those requests without a context, on a transport of its own, so we first thought that nothing could end them. But control already knew how to hang up etcd's connections by their files.
+While etcd stops, it now does so for each peer that is silent.
 
-**Test.** `TestAControlNodeStopsPromptlyThoughAPeerIsSilent` is expected to fail. It took 5.1 s there.
+**Cost.** None. A connection that is still being dialled, as to a machine that is switched off, cannot be found that way, and takes up to 1.3 s for each peer.
+
+**Test.** `TestAControlNodeStopsPromptlyThoughAPeerIsSilent`, in which the stop took 5.1 s before.

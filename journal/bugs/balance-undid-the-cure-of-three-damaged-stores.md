@@ -8,8 +8,7 @@
 
 **Fix.** Neither balance nor tidying that can wait moves a replica to a damaged store. Repair still may, since a third copy is better than none. Nor does balance move a range whose leader is damaged, since that may end at the snapshot.
 
-**Still open.** If no store can read a range, an operator's move of it leaves a learner. Each leader then ends at its snapshot, before control has tidied the learner away. Stopping the learner's store ends that, and the other ranges then serve again.
-A fix needs a read of a snapshot that can fail without ending the store, which the engine does not have. `TestAMoveOfARangeThatNoStoreCanReadDoesNotKeepEndingThem` is marked as expected to fail.
+An operator's move of a range that no store can read [had a fix of its own](a-move-ended-three-damaged-stores.md).
 
 **Cost.** None.
 

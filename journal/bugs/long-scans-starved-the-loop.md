@@ -31,6 +31,6 @@ On three cores, in two runs of 15 s each behind 64 long scans, the slowest scan 
 The cost is the work that is repeated, and 32 more goroutines. Reverse scans of 600 rows, which just fail their trial, fell from about 460 a second to 300. Those of 256 and of 5,000 rows were as quick as before.
 
 **Not fixed.** Scans that wait hold views, so over 8,192 of them, or 1,024 on a short read's own connection, still make it wait. Those are [stated limits](../../docs/deploy.md#what-clients-can-make-a-store-hold), which bound a store's memory.
-One move of the engine over collected garbage can neither give way nor end a trial, so short scans still wait for those. With up to 256 such scans at once, the checkpoint was [at most 0.7 s old](../checking-the-promises.md#the-trials).
+One move of the engine over collected garbage cannot give way, though it [now ends a trial](scans-of-garbage-kept-short-scans-waiting.md). With up to 256 such scans at once, the checkpoint was [at most 0.7 s old](../checking-the-promises.md#the-trials).
 
-**Tests.** `TestALongScanLetsOtherGoroutinesRun` and `TestABriefReadGivesTheWholeAnswerOrNone` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` and `TestAShortScanDoesNotWaitForLongScans` in `internal/store/tikv`, where `TestAShortScanDoesNotWaitForScansOfGarbage` is expected to fail.
+**Tests.** `TestALongScanLetsOtherGoroutinesRun` and `TestABriefReadGivesTheWholeAnswerOrNone` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` and `TestAShortScanDoesNotWaitForLongScans` in `internal/store/tikv`.

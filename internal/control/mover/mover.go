@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,7 +57,8 @@ type Config struct {
 
 // A Mover is safe for concurrent use.
 type Mover struct {
-	cfg Config
+	cfg        Config
+	unanswered atomic.Bool
 
 	mu         sync.Mutex // Comes before the directory's lock.
 	planner    *placement.Planner
@@ -72,6 +74,9 @@ func New(cfg Config) *Mover {
 	cfg.Live.Directory(func(d *directory.Directory) { m.planner = placement.New(cfg.Placement, d) })
 	return m
 }
+
+// TakeUnanswered reports whether a call to a store has failed since it was last asked.
+func (m *Mover) TakeUnanswered() bool { return m.unanswered.Swap(false) }
 
 // plan calls f with the planner, while the directory stands still. Outside Run, and before its
 // first turn, what the planner knows of the stores may be from an earlier term, and is renewed.

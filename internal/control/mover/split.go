@@ -145,6 +145,7 @@ func (m *Mover) halve(ctx context.Context, of *pb.Range, byLoad bool) error {
 	defer cancel()
 	resp, err := client.SplitKey(ctx, &pb.SplitKeyRequest{RangeId: r.Id, ByLoad: byLoad})
 	if err != nil {
+		m.unanswered.Store(true)
 		return err
 	}
 	if !r.Span().Contains(resp.Key) || bytes.Equal(resp.Key, r.Start) {

@@ -7,14 +7,17 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
-// hangUp ends the connections that this process has made to its peers' ports, since their resets may be lost.
+// hangUp ends the connections that this process has made to some peers' ports, since their resets may be lost.
 // etcd dials with no timeout and no hook, so those can be found only among the open files.
-func (q *Quorum) hangUp(ctx context.Context) {
-	peers := q.resolveOthers(ctx)
+func hangUp(ctx context.Context, addresses []string) {
+	peers := resolve(ctx, addresses)
 	files, _ := os.ReadDir("/proc/self/fd") // Without the list, the peers' resets must do.
 	for _, file := range files {
 		fd, err := strconv.Atoi(file.Name())
@@ -31,9 +34,17 @@ func (q *Quorum) hangUp(ctx context.Context) {
 	}
 }
 
-// resolveOthers leaves out a peer whose name cannot be looked up, and so could not be dialled again.
-func (q *Quorum) resolveOthers(ctx context.Context) (peers []netip.AddrPort) {
-	for _, peer := range q.others() {
+// hangUpOnSilentPeers goes on until ctx ends. etcd does not stop while it waits for a peer's version, which it does for over five seconds each.
+func (q *Quorum) hangUpOnSilentPeers(ctx context.Context) {
+	const interval = 100 * time.Millisecond
+	for sleep.For(ctx, interval) {
+		hangUp(ctx, slices.DeleteFunc(slices.Clone(q.others()), func(peer string) bool { return q.hearing(peer).fresh() }))
+	}
+}
+
+// resolve leaves out a peer whose name cannot be looked up, and so could not be dialled again.
+func resolve(ctx context.Context, addresses []string) (peers []netip.AddrPort) {
+	for _, peer := range addresses {
 		host, service, _ := net.SplitHostPort(peer)
 		port, _ := strconv.ParseUint(service, 10, 16)
 		ctx, cancel := context.WithTimeout(ctx, helloTimeout)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"os"
+	"runtime"
 	"syscall"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -30,6 +31,14 @@ func cacheBytes(memory int64, cores int) int64 {
 		return share
 	}
 	return min(share, shards*minShardBytes-1)
+}
+
+// OutsideHeap returns how much of a process's memory an engine takes where Go's limit does not count it.
+func OutsideHeap(memory int64) int64 {
+	if cacheIsInC {
+		return cacheBytes(memory, runtime.GOMAXPROCS(0))
+	}
+	return 0
 }
 
 // memTableBytes returns the size of a memtable. Pebble keeps two, and takes them out of the cache. They

@@ -94,6 +94,13 @@ func (e *Pebble) must(err error) {
 	}
 }
 
+// metDamage is must for an error that a reader gets too. In a marked engine, it is for that reader to say whether it is fatal.
+func (e *Pebble) metDamage(err error) {
+	if !e.marked {
+		e.must(err)
+	}
+}
+
 // inspect opens Pebble for reading only, and checks that the manifest, the files and the log fit together.
 // Pebble takes a damaged record for its manifest's end. Opened for writing, it would replace
 // that manifest, and delete every file that the later records name.
@@ -213,7 +220,10 @@ func liveFiles(db *pebble.DB) (map[string]uint64, error) {
 // Open looks at the footer of a file of values first, since Pebble panics if that is damaged.
 func (fs tableFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(name, ".blob") {
-		fs.e.must(readFooter(fs.FS, name))
+		if err := readFooter(fs.FS, name); err != nil {
+			fs.e.metDamage(err)
+			return nil, err
+		}
 	}
 	f, err := fs.FS.Open(name, opts...)
 	if err == nil && (strings.HasSuffix(name, ".blob") || strings.HasSuffix(name, ".sst")) {
@@ -276,7 +286,8 @@ func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	if err == nil && n >= largeBlockBytes {
 		if err = checkBlock(p, offset); err != nil {
-			f.e.must(fmt.Errorf("%s: %w", f.name, err))
+			err = fmt.Errorf("%s: %w", f.name, err)
+			f.e.metDamage(err)
 		}
 	}
 	return n, err

@@ -40,6 +40,10 @@ type Bounds struct {
 	// versions whose timestamp is not above After and at or below Until. The bounds
 	// must then hold nothing but versions, or nothing but markers. Of those, it may also skip all but the timed ones.
 	After, Until timestamp.TS
+	// When MaxSteps is not zero, the iterator may fail with ErrTooManySteps once it has passed so many keys, deleted ones included.
+	MaxSteps int
+	// With SurviveDamage, it fails with ErrDamagedTable if the engine is already marked as damaged. A Value counts only if Error is then nil.
+	SurviveDamage bool
 }
 
 // Contains reports whether key lies between Lower and Upper.
@@ -48,7 +52,7 @@ func (b Bounds) Contains(key []byte) bool {
 }
 
 // An Iterator's moves report whether it stands on a key. Key and Value last
-// until the next move. A failed read is fatal and does not return.
+// until the next move. A failed read is fatal and does not return, unless its Bounds allow it.
 type Iterator interface {
 	First() bool
 	Next() bool

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/store/peers"
@@ -119,4 +120,19 @@ func (ho *handover) shedLeaders() {
 			}
 		}
 	})
+}
+
+// passOn implements [Host.PassOn].
+func (ho *handover) passOn(rangeID uint64) {
+	r := ho.replicas.byID[rangeID]
+	if r == nil || !r.serving() || r.leader.transferUntil != 0 {
+		return
+	}
+	own := slices.Index(r.desc.Voters, r.id)
+	for _, id := range slices.Concat(r.desc.Voters[own+1:], r.desc.Voters[:max(own, 0)]) {
+		if ho.replication.caughtUp(r, id) {
+			ho.replication.transfer(r, id)
+			return
+		}
+	}
 }

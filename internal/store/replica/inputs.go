@@ -102,6 +102,12 @@ func (h *Host) OpenSnapshot(t Transfer) *Snapshot {
 // itself once that is synced, and otherwise it is probed again.
 func (h *Host) SnapshotSent(t Transfer, installed bool) { h.snapshots.sent(t, installed) }
 
+// PassOn hands a range that is led here to the next of its voters that keeps up, if there is one.
+func (h *Host) PassOn(rangeID uint64) {
+	h.driver.drain()
+	h.handover.passOn(rangeID)
+}
+
 // CheckSnapshot says why a snapshot would be refused, before its keys are sent.
 func (h *Host) CheckSnapshot(header *pb.SnapshotHeader) error {
 	h.driver.drain()

@@ -10,7 +10,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
@@ -104,14 +103,6 @@ func (it *gatedIterator) Next() bool {
 		<-it.disk.gate.Done()
 	}
 	return it.Iterator.Next()
-}
-
-// The engine passes over collected garbage in one move, which can neither be counted beforehand nor stopped.
-func TestAShortScanDoesNotWaitForScansOfGarbage(t *testing.T) {
-	if knownbug.Expected(t, "Scans of collected garbage can keep a store's other scans waiting", "the read took") {
-		return
-	}
-	sendBehindLongScans(t, times(1, &kvrpcpb.ScanRequest{Limit: 1, Version: 20}))
 }
 
 func sendBehindLongScans(t *testing.T, read *tikvpb.BatchCommandsRequest) {

@@ -25,7 +25,14 @@ func (c Command) Briefly() Command {
 	c.Eval = func(r *Range) Outcome {
 		out := eval(r)
 		if read := out.Read; read != nil {
-			out.Read = func(view engine.Reader, room Room) (any, error) { return read(&briefView{view: view}, room) }
+			out.Read = func(view engine.Reader, room Room) (any, error) {
+				brief := &briefView{view: view}
+				reply, err := read(brief, room)
+				if brief.buried {
+					return nil, ErrNotBrief
+				}
+				return reply, err
+			}
 		}
 		return out
 	}
@@ -36,9 +43,12 @@ func (c Command) Briefly() Command {
 type briefView struct {
 	view  engine.Reader
 	steps int
+	// buried says that the engine has given up within one move, which passes over all the garbage in its way.
+	buried bool
 }
 
 func (v *briefView) Iter(b engine.Bounds) engine.Iterator {
+	b.MaxSteps = 2 * briefSteps
 	return &briefIterator{Iterator: v.view.Iter(b), read: v}
 }
 
@@ -58,7 +68,12 @@ func (it *briefIterator) may(steps int) bool {
 func (it *briefIterator) Next() bool             { return it.may(1) && it.Iterator.Next() }
 func (it *briefIterator) SeekLT(key []byte) bool { return it.may(seekSteps) && it.Iterator.SeekLT(key) }
 func (it *briefIterator) Error() error           { return cmp.Or(it.Iterator.Error(), it.err) }
-func (it *briefIterator) Close() error           { return cmp.Or(it.Iterator.Close(), it.err) }
+
+func (it *briefIterator) Close() error {
+	err := it.Iterator.Close()
+	it.read.buried = it.read.buried || errors.Is(err, engine.ErrTooManySteps)
+	return cmp.Or(err, it.err)
+}
 
 func (it *briefIterator) Value() []byte {
 	value := it.Iterator.Value()
