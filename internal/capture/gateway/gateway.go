@@ -38,6 +38,7 @@ type Gateway struct {
 	history *backfill.Client
 	// Requests of up to minRequestBytes have room of their own, so that they never wait behind slow uploads.
 	smallRoom, largeRoom *semaphore.Weighted
+	aheadRoom            *semaphore.Weighted // See readAhead.
 
 	connecting *semaphore.Weighted // Guards db.
 	db         *kv.DB
@@ -58,7 +59,7 @@ func New(n *node.Node, control []string, cluster func() uint64, history *backfil
 func newGateway(control []string, cluster func() uint64) *Gateway {
 	return &Gateway{
 		cfg: kv.Config{Control: control}, cluster: cluster, connecting: semaphore.NewWeighted(1),
-		smallRoom: semaphore.NewWeighted(maxOpenBytes), largeRoom: semaphore.NewWeighted(maxOpenBytes),
+		smallRoom: semaphore.NewWeighted(maxOpenBytes), largeRoom: semaphore.NewWeighted(maxOpenBytes), aheadRoom: semaphore.NewWeighted(maxOpenBytes),
 	}
 }
 
@@ -77,6 +78,7 @@ func (g *Gateway) bounded(handle handler) handler {
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
 		r = r.WithContext(ctx)
+		defer g.aheadRoom.Release(g.readAhead(r))
 		size, room := weigh(r), g.smallRoom
 		if size > minRequestBytes {
 			room = g.largeRoom

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -23,6 +26,42 @@ func TestLargeUploadsThatStallDoNotHoldUpSmallRequests(t *testing.T) {
 		}
 		if len(admitted) != 3 || <-admitted+<-admitted+<-admitted != 2*maxBodyBytes+100 {
 			t.Error("want two large requests and the small one under way")
+		}
+	})
+}
+
+func TestUploadsThatStallDoNotHoldUpLargeRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		want := bytes.Repeat([]byte("0123456789"), maxBodyBytes/10)
+		g := newGateway(nil, nil)
+		defer synctest.Wait()
+		post := func(body io.Reader, length int64) error {
+			r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/txn", body)
+			r.ContentLength = length
+			return g.bounded(func(_ http.ResponseWriter, r *http.Request) error {
+				got, err := io.ReadAll(r.Body)
+				if err == nil && !bytes.Equal(got, want) {
+					t.Errorf("the handler has read another body, of %d bytes", len(got))
+				}
+				return err
+			})(httptest.NewRecorder(), r)
+		}
+		// The last two leave too little to read the next request ahead.
+		for _, sent := range []int{1, 1 << 20, 1 << 20, 11 << 20, 11 << 20} {
+			body, sender := io.Pipe()
+			defer sender.CloseWithError(io.ErrUnexpectedEOF)
+			go func() { _, _ = sender.Write(want[:sent]) }()
+			go func() {
+				if err := post(body, int64(len(want))); !errors.Is(err, io.ErrUnexpectedEOF) {
+					t.Errorf("an upload that broke off gives %v", err)
+				}
+			}()
+			synctest.Wait()
+			for _, length := range []int64{int64(len(want)), -1} {
+				if err := post(bytes.NewReader(want), length); err != nil {
+					t.Fatal(err)
+				}
+			}
 		}
 	})
 }

@@ -20,10 +20,14 @@ const (
 
 // Names returns ranges that followers say have no leader, in key order and with no overlap.
 // A follower may be out of date, so nothing may be decided by them: they are only to be shown.
-// It adds those of the stranded ranges that nobody has reported since.
+// It adds those of the stranded ranges that nobody has reported since, and that have no store up to speak for them.
 func (s *State) Names(stranded ...*pb.Range) (names []*pb.RangeName) {
 	ranges, up := s.leaderless()
-	ranges = append(ranges, s.unreported(stranded)...)
+	for _, r := range s.unreported(stranded) {
+		if !slices.ContainsFunc(r.Voters, func(id uint64) bool { return up[pb.StoreOf(id)] }) {
+			ranges = append(ranges, r)
+		}
+	}
 	ranges = slices.DeleteFunc(ranges, func(r *pb.Range) bool { return !wellFormed(r) || len(r.Voters) == 0 || s.superseded(r) })
 	keyBytes := 0
 	for _, r := range latest(ranges) {
@@ -46,6 +50,7 @@ func (s *State) Leader(key []byte) (store uint64, resolved timestamp.TS) {
 }
 
 // Stranded returns some ranges whose stores are all down, in key order. It keeps those of the earlier ones that are unknown here.
+// Stores may go down together with control, so as far as there is room it adds one range for each other set of three.
 func (s *State) Stranded(earlier []*pb.Range) []*pb.Range {
 	const maxRanges, maxKeyBytes = 256, 64 << 10
 	down := map[uint64]bool{}
@@ -68,12 +73,46 @@ func (s *State) Stranded(earlier []*pb.Range) []*pb.Range {
 				}
 			}
 		}
+		ranges = append(ranges, samples(d, ranges, earlier, maxRanges-len(ranges))...)
 	})
 	keyBytes := 0
-	return slices.DeleteFunc(latest(ranges), func(r *pb.Range) bool {
+	return latest(slices.DeleteFunc(ranges, func(r *pb.Range) bool {
 		keyBytes += len(r.Start) + len(r.End)
 		return keyBytes > maxKeyBytes
-	})
+	}))
+}
+
+// samples returns a range for each of up to limit copysets that have none among the listed. It prefers the earlier ones, so that the list seldom changes.
+func samples(d *directory.Directory, listed, earlier []*pb.Range, limit int) (ranges []*pb.Range) {
+	has := map[directory.Copyset]bool{}
+	isFirst := func(r *directory.Range) bool {
+		if r == nil {
+			return false
+		}
+		c, three := r.Copyset()
+		first := three && !has[c]
+		has[c] = true
+		return first
+	}
+	for _, r := range listed {
+		isFirst(d.ByID(r.Id))
+	}
+	for _, old := range earlier {
+		if r := d.ByID(old.Id); len(ranges) < limit && isFirst(r) {
+			ranges = append(ranges, r.Range)
+		}
+	}
+	for _, c := range d.Copysets() {
+		for _, r := range d.Store(c[0]).Ranges {
+			if has[c] || len(ranges) >= limit {
+				break
+			}
+			if isFirst(r) {
+				ranges = append(ranges, r.Range)
+			}
+		}
+	}
+	return ranges
 }
 
 func (s *State) unreported(ranges []*pb.Range) []*pb.Range {

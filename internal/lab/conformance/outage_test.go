@@ -15,7 +15,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
@@ -134,22 +133,20 @@ func TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl(t *testing.T) {
 }
 
 func TestARangeWhoseStoresWentDownWithControlIsNamed(t *testing.T) {
-	if knownbug.Expected(t, "A range whose stores all went down together with control is not named", "has no quorum, and the checkpoint is held by") {
-		return
-	}
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
 	s.setApartKeysBelowM()
 	stuck, stores := s.rangeOf("a").ID, s.status().Stores
+	s.eventually("the oracle has had several turns since the move", s.after(s.now(), 5*time.Second))
 	s.Controls[0].Kill()
 	for _, store := range stores[:3] {
 		s.NodeAt(store.Address).Kill()
 	}
 	s.restartAfresh(s.Controls[0], s.Captures[0])
-	s.eventually("the checkpoint is late", func() bool { c := s.status().Captures; return len(c) > 0 && c[0].HeldBy != nil })
-	time.Sleep(2 * time.Second) // The capture node asks control for names after 0.7 s.
-	if held := s.status().Captures[0].HeldBy; held == nil || held.Range != stuck {
-		t.Errorf("range %d has no quorum, and the checkpoint is held by %+v", stuck, held)
-	}
+	s.eventually("status names the range", func() bool {
+		c := s.status().Captures
+		return len(c) > 0 && c[0].HeldBy != nil && c[0].HeldBy.Range == stuck
+	})
+	s.requireName("the checkpoint in status", s.status().Captures[0].HeldBy, stuck)
 }
 
 // gauge returns the value of a node's metric that has no labels.
