@@ -45,7 +45,7 @@ They flapped, followed the oracle, and broke during drains and merges. Nodes wer
 - **The checker rejected 16 doctored records of 16,** each for its own reason.
 - **One cut held a reader for at most 9.2 s,** on a crowded machine.
 - **A mended link can still count as a fault for some seconds.** Just after a one-way cut between the other two control nodes, a paused oracle had no successor for all 6 s of its pause, although `status` had called all three up.
-  After another cut, a control node lagged for 25 s. We suspect that etcd's connections wait out TCP's back-off, and have not traced it.
+  After another cut, a control node lagged for 25 s. etcd's connections waited out TCP's back-off, which [has since been fixed](bugs/a-mended-link-left-the-oracle-no-successor.md). We have repeated only the first case.
 - Reading the code showed [a storm of hand-overs](bugs/a-slowly-starting-capture-node-moved-half-of-the-leaders.md).
 
 Promise 12 was tried only with writers that die or pause. Power loss, old disks, wrong clocks, restores and certificates were not tried.

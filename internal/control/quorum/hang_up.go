@@ -16,7 +16,7 @@ import (
 
 // hangUp ends the connections that this process has made to some peers' ports, since their resets may be lost.
 // etcd dials with no timeout and no hook, so those can be found only among the open files.
-func hangUp(ctx context.Context, addresses []string) {
+func hangUp(ctx context.Context, addresses []string, spare func(fd int) bool) {
 	peers := resolve(ctx, addresses)
 	files, _ := os.ReadDir("/proc/self/fd") // Without the list, the peers' resets must do.
 	for _, file := range files {
@@ -26,10 +26,26 @@ func hangUp(ctx context.Context, addresses []string) {
 		}
 		// Its owner may close it meanwhile, and the number go to another. A copy stays what it is.
 		if fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0); err == nil {
-			if slices.Contains(peers, remoteOf(fd)) {
+			if slices.Contains(peers, remoteOf(fd)) && !spare(fd) {
 				_ = unix.Shutdown(fd, unix.SHUT_RDWR) // It fails only if already ended.
 			}
 			_ = unix.Close(fd)
+		}
+	}
+}
+
+func spareNone(int) bool { return false }
+
+// redialAfterCuts replaces etcd's connections to a peer that is heard again. TCP would go on only after about as long as the
+// cut has lasted, and till then the two could elect nobody. It spares those that flow, since a copy of the database may be what kept the hellos away.
+func (q *Quorum) redialAfterCuts(ctx context.Context) {
+	const minCut = time.Second
+	for heardAt := map[string]time.Time{}; sleep.For(ctx, helloInterval); {
+		for _, peer := range q.others() {
+			last, at := heardAt[peer], q.hearing(peer).at
+			if heardAt[peer] = at; !last.IsZero() && at.Sub(last) >= minCut {
+				hangUp(ctx, []string{peer}, flowing)
+			}
 		}
 	}
 }
@@ -38,7 +54,7 @@ func hangUp(ctx context.Context, addresses []string) {
 func (q *Quorum) hangUpOnSilentPeers(ctx context.Context) {
 	const interval = 100 * time.Millisecond
 	for sleep.For(ctx, interval) {
-		hangUp(ctx, slices.DeleteFunc(slices.Clone(q.others()), func(peer string) bool { return q.hearing(peer).fresh() }))
+		hangUp(ctx, slices.DeleteFunc(slices.Clone(q.others()), func(peer string) bool { return q.hearing(peer).fresh() }), spareNone)
 	}
 }
 

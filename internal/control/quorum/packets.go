@@ -27,7 +27,7 @@ func (q *Quorum) redialWhenStuck(ctx context.Context, committed func() uint64) {
 		} else if still++; still == looks {
 			q.shrinkPackets()
 			q.porter.resetAll()
-			hangUp(ctx, q.others())
+			hangUp(ctx, q.others(), spareNone)
 		}
 	}
 }
