@@ -21,6 +21,9 @@ const (
 	// roundBytes is for each core, and is about 80 calls.
 	roundBytes = 4 << 10
 	turnBytes  = roundBytes / 2
+	// A read of up to briefBytes has a call or two, and has left none in the socket. Such reads have a line of their own.
+	// Otherwise a request for timestamps would wait for a whole turn of each connection that floods the node.
+	briefBytes, briefShare = 192, 4
 	// Until clients together send more than this, nobody waits for a turn, if the node keeps up.
 	allowedBytesPerSecond, allowedBurstBytes = 128 << 10, 32 << 10
 
@@ -36,20 +39,25 @@ const (
 type turns struct {
 	allowance *throttle.Allowance
 	throttle  *throttle.Throttle
+	brief     *throttle.Throttle
 }
 
 func newTurns() *turns {
 	perRound := roundBytes * runtime.GOMAXPROCS(0)
 	return &turns{
 		&throttle.Allowance{Rate: rate.NewLimiter(allowedBytesPerSecond, allowedBurstBytes), PerRound: perRound},
-		throttle.New(perRound, nil),
+		throttle.New(perRound, nil), throttle.New(perRound/briefShare, nil),
 	}
 }
 
 // take follows the reading of up to turnBytes. It reports false if the node is stopping.
 // The caller must then drop what it has read, or a flood would keep the node from stopping.
 func (t *turns) take(serving context.Context, bytes int) bool {
-	return t.allowance.Allow(bytes) || t.throttle.Wait(serving, bytes)
+	line := t.throttle
+	if bytes <= briefBytes {
+		line = t.brief
+	}
+	return t.allowance.Allow(bytes) || line.Wait(serving, bytes)
 }
 
 // readInTurn is for a client's connection.

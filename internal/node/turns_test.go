@@ -87,6 +87,25 @@ func TestEveryKindOfFloodTakesTurnsOnEveryNode(t *testing.T) {
 	}
 }
 
+func TestALoneCallDoesNotWaitForTheTurnsOfAFlood(t *testing.T) {
+	n := start(t, Config{Role: "control"})
+	p := dialRaw(t, n)
+	call := func() {
+		p.send(p.open(healthCheck), nil, true)
+		_ = p.conn.SetReadDeadline(time.Now().Add(time.Minute))
+		err := p.flush()
+		if err == nil {
+			_, err = p.awaitEnd()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	call()
+	defer stopRounds(t, n)()
+	call()
+}
+
 func TestAnHTTPRequestTakesAWholeTurnHoweverShort(t *testing.T) {
 	n := start(t, Config{})
 	stopRounds(t, n)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -69,6 +70,7 @@ type server struct {
 	Config
 	largeScan  *semaphore.Weighted // Held by the one that is under way.
 	smallScans *semaphore.Weighted // Each holds its limit.
+	held       atomic.Int64        // Look-ups and scans that wait for their ranges to be reported.
 	// turnstile makes clients queue among themselves, and not on the locks that the
 	// stores' requests for timestamps need too.
 	turnstile sync.Mutex

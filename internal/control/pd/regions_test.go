@@ -2,7 +2,10 @@ package pd
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -26,4 +29,24 @@ func TestLargeScansTakeTurnsAndSmallOnesDoNotWaitForThem(t *testing.T) {
 	if _, ok := begins(unlimited, time.Minute); !ok {
 		t.Error("the next large scan never began")
 	}
+}
+
+func TestLookUpsThatWaitForARangeCostLittleHoweverManyTheyAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood, looksEach = 10_000, 10
+		s := newServer(Config{})
+		var looks atomic.Int64
+		var all sync.WaitGroup
+		for range flood {
+			all.Go(func() { s.await(t.Context(), lookupPause, func() bool { return looks.Add(1) < 0 }) })
+		}
+		began := time.Now()
+		if all.Wait(); looks.Load() > flood*looksEach || time.Since(began) != lookupWait {
+			t.Errorf("%d look-ups have looked %d times in %s", flood, looks.Load(), time.Since(began))
+		}
+		reported := time.Now().Add(lookupWait / 2)
+		if !s.await(t.Context(), lookupPause, func() bool { return time.Now().After(reported) }) || time.Since(reported) > lookupPause {
+			t.Errorf("a lone look-up has ended %s after its range was reported", time.Since(reported))
+		}
+	})
 }
