@@ -45,3 +45,26 @@ func TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn(t *testing.T) {
 		expectValues(t, db, want)
 	}
 }
+
+func TestEveryWayToBeginWaitsAtTheGateAndNoCommitDoes(t *testing.T) {
+	db, _ := startSite(t, cluster.Config{}).connect(t, kv.TwoPhase, nil)
+	open, err := db.TiKV().Begin()
+	succeed(t, err)
+	reopen, begun := db.ShutGate(), make(chan error, 2)
+	go func() {
+		_, err := db.Begin(t.Context())
+		begun <- err
+	}()
+	succeed(t, errors.Join(open.Set([]byte("k"), []byte("v")), open.Commit(t.Context())))
+	go func() {
+		_, err := db.TiKV().Begin()
+		begun <- err
+	}()
+	select {
+	case err := <-begun:
+		t.Fatalf("a transaction did not wait to begin: %v", err)
+	case <-time.After(300 * time.Millisecond):
+	}
+	reopen()
+	succeed(t, errors.Join(<-begun, <-begun))
+}

@@ -22,10 +22,11 @@ const oraclePatience = 15 * time.Second
 type control struct {
 	pd.Client
 	conn   *pdconn.Conn
+	gate   *gate
 	closed func() // The stock client's Close has no other hook.
 }
 
-func newControl(conn *pdconn.Conn, cfg Config, dialling grpc.DialOption, closed func()) (control, error) {
+func newControl(conn *pdconn.Conn, cfg Config, dialling grpc.DialOption, g *gate, closed func()) (control, error) {
 	hedge := func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 		if r, ok := reply.(pdconn.Reply); ok {
 			return conn.Invoke(ctx, method, req, r)
@@ -34,13 +35,19 @@ func newControl(conn *pdconn.Conn, cfg Config, dialling grpc.DialOption, closed 
 	}
 	stock, err := pd.NewClient(cfg.Control, pd.SecurityOption{CAPath: cfg.CA, CertPath: cfg.Cert, KeyPath: cfg.Key},
 		opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hedge), grpc.WithNoProxy(), dialling), opt.WithMaxErrorRetry(10))
-	return control{newLookUps(&addresses{Client: stock}), conn, closed}, err
+	return control{newLookUps(&addresses{Client: stock}), conn, g, closed}, err
 }
 
 // GetTS implements pd.Client.
 func (c control) GetTS(ctx context.Context) (physical, logical int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, oraclePatience)
 	defer cancel()
+	if calledBy("(*KVStore).Begin", "txnkv.(*Client).GetTimestamp") { // A commit's timestamp must not wait, and nothing else tells the two apart.
+		if err := c.gate.enter(ctx); err != nil {
+			return 0, 0, err
+		}
+		defer c.gate.leave()
+	}
 	ts, err := c.conn.Timestamp(ctx)
 	return int64(ts >> timestamp.LogicalBits), int64(ts & (1<<timestamp.LogicalBits - 1)), err
 }

@@ -59,11 +59,12 @@ func Connect(ctx context.Context, cfg Config) (*DB, error) {
 			return nil, err
 		}
 	}
-	stock, conn, err := open(ctx, cfg)
+	g := newGate()
+	stock, conn, err := open(ctx, cfg, g)
 	if err != nil {
 		return nil, err
 	}
-	return &DB{stock: stock, conn: conn, advice: conn.Advice(ctx, cfg.Commit), gate: newGate()}, nil
+	return &DB{stock: stock, conn: conn, advice: conn.Advice(ctx, cfg.Commit), gate: g}, nil
 }
 
 // TiKV returns TiKV's client on the same connections, as Open does. Its transactions commit in two phases.
@@ -109,7 +110,8 @@ func (db *DB) Write(ctx context.Context, writes ...Write) (Timestamp, error) {
 func (db *DB) Update(ctx context.Context, do func(*Txn) error) (Timestamp, error) {
 	first := true
 	return db.retryConflicts(ctx, func() (Timestamp, error) {
-		txn, err := db.Begin(ctx)
+		txn := &Txn{db: db}
+		err := txn.begin(ctx)
 		if err != nil {
 			return 0, err
 		}

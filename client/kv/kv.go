@@ -24,7 +24,8 @@
 // get past a store that has fallen silent, and from here about a second.
 // A write of over 128 KiB, which would have to begin again, takes up to three.
 // It also recovers from an overload, where the client alone may commit nothing
-// for as long as its callers go on trying. For that, a Commit that an overloaded
+// for as long as its callers go on trying. For that, Begin waits while the process
+// has more than it can work on, and a Commit that an overloaded
 // cluster refuses takes from half a second to ten, the longer the more others wait.
 // While a range has no quorum, or no store up, the rollbacks of its failed transactions do not pile up.
 // No other writer can commit its transactions, even without certificates or with the same one.
@@ -80,11 +81,11 @@ type Config struct {
 // Open connects TiKV's client to a cluster. It waits for a control node until ctx ends.
 // The caller closes the client.
 func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
-	db, _, err := open(ctx, cfg)
+	db, _, err := open(ctx, cfg, newGate())
 	return db, err
 }
 
-func open(ctx context.Context, cfg Config) (*txnkv.Client, *pdconn.Conn, error) {
+func open(ctx context.Context, cfg Config, g *gate) (*txnkv.Client, *pdconn.Conn, error) {
 	tuneClient()
 	security := config.NewSecurity(cfg.CA, cfg.Cert, cfg.Key, nil)
 	tlsConfig, err := security.ToTLSConfig()
@@ -105,7 +106,7 @@ func open(ctx context.Context, cfg Config) (*txnkv.Client, *pdconn.Conn, error) 
 		release()
 		return nil, nil, err
 	}
-	control, err := newControl(conn, cfg, dialling, release)
+	control, err := newControl(conn, cfg, dialling, g, release)
 	if err != nil {
 		conn.Close()
 		release()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -99,12 +100,16 @@ func (s *strays) tooMany(rangeID uint64) bool {
 }
 
 // rollingBack reports whether the stock client is looking a range up for a rollback. Nothing in the call or its context says so.
-func rollingBack() bool {
-	var calls [16]uintptr
+func rollingBack() bool { return calledBy("(*twoPhaseCommitter).cleanupMutations") }
+
+// calledBy reports whether one of some methods of the stock client is among the latest callers.
+func calledBy(methods ...string) bool {
+	var calls [17]uintptr
 	frames := runtime.CallersFrames(calls[:runtime.Callers(2, calls[:])])
 	for more := true; more; {
 		var frame runtime.Frame
-		if frame, more = frames.Next(); strings.HasSuffix(frame.Function, "(*twoPhaseCommitter).cleanupMutations") {
+		frame, more = frames.Next()
+		if slices.ContainsFunc(methods, func(method string) bool { return strings.HasSuffix(frame.Function, method) }) {
 			return true
 		}
 	}

@@ -45,8 +45,13 @@ type Txn struct {
 	failure   error
 }
 
-// Begin starts a transaction. DB.Update also commits it, and retries conflicts.
+// Begin starts a transaction, once the process has time for another. DB.Update also commits it, and retries conflicts.
 func (db *DB) Begin(ctx context.Context) (*Txn, error) {
+	// Nothing says when a transaction is abandoned, so it has a place only for this step. In a busy process that is as slow as any other.
+	if err := db.gate.enter(ctx); err != nil {
+		return nil, err
+	}
+	defer db.gate.leave()
 	t := &Txn{db: db}
 	if err := t.begin(ctx); err != nil {
 		return nil, err

@@ -5,7 +5,9 @@ Its arguments are "stock" or "ours", control's addresses, and perhaps a director
 import functools
 import os
 import sys
+import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 MOST_ROWS = 100_000
 
@@ -85,6 +87,8 @@ def ours(control, certs=None):
             return settled(lambda: db.write(dict(writes(a))))
         if verb == "count":
             return settled(lambda: db.update(lambda txn: count(txn, a.split(b","), b)))
+        if verb == "burst":
+            return burst(int(a), b)
         txn = db.begin()
         if verb == "within":
             return within(txn, a, *b.split(b":"))
@@ -98,6 +102,17 @@ def ours(control, certs=None):
             locked.append(txn)
             return ""
         return outcome(txn)
+
+    def burst(updates: int, counter: bytes) -> str:
+        tries: list[None] = []
+        together = threading.Barrier(updates)
+
+        def update(_: int) -> str:
+            together.wait()
+            return settled(lambda: db.update(lambda txn: tries.append(count(txn, [counter], b"z=1"))))
+
+        with ThreadPoolExecutor(updates) as pool:
+            return next((told for told in pool.map(update, range(updates)) if not told.isdigit()), None) or str(len(tries))
 
     def within(txn: Transaction, own: bytes, read: bytes, keys: bytes, end: bytes) -> str:
         if own:

@@ -34,6 +34,6 @@ The gate alone was not measured. We could not tell what yielding newcomers gain 
 
 ## What is left
 
-`Begin`, `kv.Open`, Python and Java have no gate: their callers decide how many transactions are open.
+`Begin`, `kv.Open`, Python and Java [got their gates later](only-some-writers-recovered-from-a-burst.md).
 
 The tests are `TestAGateHoldsCallsBackOnlyWhileTheProcessIsBusy` and `TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn`.

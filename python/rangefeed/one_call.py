@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from .errors import Refused, Unavailable
-from .outcomes import ABORT, LOCKED, RETRYABLE, Aborted, Unknown, aborted_by, describe
+from .outcomes import LOCKED, RETRYABLE, Aborted, Unknown, aborted_by, describe, refused_with
 from .stores import Patience, Place, Stores, at_once
 from .wire import Field, Message, mutation
 
@@ -125,6 +125,6 @@ def _verdict_of(reply: Message) -> tuple[_Verdict, bool]:
         if error.text(RETRYABLE).startswith(_DROPPED):
             return _Again(describe(error), reply.messages(2)[-1].text(RETRYABLE).startswith(_CONTENDED)), True
         if not error.has(LOCKED) and not error.text(RETRYABLE).startswith(_NOT_TAKEN):
-            return Aborted(describe(error), retryable=not error.has(ABORT)), False
+            return refused_with(error), False
         verdict = _Again(describe(error), error.has(LOCKED))
     return verdict, False

@@ -17,6 +17,7 @@ class Aborted(Error):
     def __init__(self, message: str, retryable: bool = True) -> None:
         super().__init__(message)
         self.retryable = retryable
+        self._lost_on = b""  # The key, if it has lost to another transaction.
 
 
 class Unknown(Error):
@@ -32,6 +33,13 @@ class Unknown(Error):
 def aborted_by(failure: Refused | Unavailable) -> Aborted:
     """Returns the outcome of a transaction that has failed before it could have committed."""
     return Aborted(str(failure), retryable=not isinstance(failure, Refused) or failure.code == "outcome_unknown")
+
+
+def refused_with(error: Message) -> Aborted:
+    """Returns the outcome of a transaction whose locks a store has refused."""
+    abort = Aborted(describe(error), retryable=not error.has(ABORT))
+    abort._lost_on = error.message(CONFLICT).string(3) or error.message(LOCKED).string(3)
+    return abort
 
 
 def describe(error: Message) -> str:

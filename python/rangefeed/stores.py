@@ -58,6 +58,9 @@ class Patience:
         """Allows no more tries. Any thread may call it."""
         self._until = float("-inf")
 
+    def left(self) -> float:
+        return self._until - time.monotonic()
+
     def wait(self, why: str) -> None:
         """Sleeps before the next try, or raises Unavailable."""
         if time.monotonic() >= self._until:

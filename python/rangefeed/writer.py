@@ -15,8 +15,9 @@ from pathlib import Path
 from typing import TypeVar
 
 from .errors import Error, Refused, Unavailable
+from .gate import Gate
 from .one_call import BLIND, OneCall
-from .outcomes import ABORT, COMMIT_TS_EXPIRED, LOCKED, RETRYABLE, Aborted, Unknown, aborted_by, describe
+from .outcomes import COMMIT_TS_EXPIRED, LOCKED, RETRYABLE, Aborted, Unknown, aborted_by, describe, refused_with
 from .stores import Patience, Place, Stores, at_once
 from .wire import Field, Message, mutation
 
@@ -31,6 +32,11 @@ _LIFE_SECONDS = 10
 _HEARTBEAT_SECONDS = 1
 _TIDYING_SECONDS = 2
 """How long to try to end locks. The stores end whatever is left."""
+_STARTING, _START_SECONDS = 16, 3.0
+"""So many transactions may be taking their start timestamps, each for so long. Once thousands share a process, all their requests
+time out. In a busy one this step is as slow as any other, so few are under way. Those that wait for a dead range hold up no others."""
+_TURN_SECONDS = 0.25
+"""The losers of one key try again one at a time, since only one can win. A slow try loses its turn after this long."""
 
 _Key = TypeVar("_Key", bound=bytes | str)
 
@@ -82,10 +88,11 @@ class Database:
     def __init__(self, control: Sequence[str], *, certs: str | Path | None = None, give_up_after: float = 30) -> None:
         self._stores = Stores(control, certs)
         self._seconds = give_up_after
+        self._starts, self._losers = Gate(_STARTING, _START_SECONDS), Gate(1, _TURN_SECONDS)
 
     def now(self) -> int:
         """Returns a timestamp above that of every commit that has returned."""
-        return self._stores.timestamp(Patience(self._seconds))
+        return self._start(1)
 
     def begin(self) -> "Transaction":
         return self._begin(blind=False)
@@ -111,29 +118,40 @@ class Database:
         """Returns the present values of those keys that have one, all as of one timestamp."""
         return self.snapshot().batch_get(keys)
 
+    def _start(self, timestamps: int) -> int:
+        patience = Patience(self._seconds)
+        overdue = Unavailable(f"gave up after {self._seconds:g} s: earlier transactions of this process were still waiting to begin")
+        return self._starts.let_in(lambda: self._stores.timestamp(patience, timestamps), self._seconds, overdue)
+
     def _begin(self, *, blind: bool) -> "Transaction":
         # The second timestamp names a sequenced commit, which leaves the first for a two-phase one if that fails.
-        ts = self._stores.timestamp(Patience(self._seconds), count=2)
+        ts = self._start(2)
         return Transaction(self._stores, ts, self._seconds, spare=ts + 1, blind=blind)
 
     def _retry(self, work: Callable[["Transaction"], object], *, blind: bool) -> int:
-        patience = Patience(self._seconds)
-        while True:
-            txn = self._begin(blind=blind)
-            if inspect.iscoroutine(result := work(txn)):
-                result.close()
-                raise TypeError("update() cannot await: give it a plain function, and call it through asyncio.to_thread")
-            if inspect.isgenerator(result) or inspect.isasyncgen(result):
-                raise TypeError("update() does not run a generator, whose writes would be lost: give it a plain function with a loop")
+        patience, attempt = Patience(self._seconds), functools.partial(self._attempt, work, blind=blind)
+        outcome = attempt()
+        while isinstance(outcome, Aborted):
+            if not outcome.retryable:
+                raise outcome
             try:
-                return txn.commit()
-            except Aborted as abort:
-                if not abort.retryable:
-                    raise
-                try:
-                    patience.wait(str(abort))
-                except Unavailable as failure:
-                    raise aborted_by(failure) from abort
+                patience.wait(str(outcome))
+            except Unavailable as failure:
+                raise aborted_by(failure) from outcome
+            outcome = self._losers.let_in(attempt, patience.left(), outcome, outcome._lost_on) if outcome._lost_on else attempt()
+        return outcome
+
+    def _attempt(self, work: Callable[["Transaction"], object], *, blind: bool) -> int | Aborted:
+        txn = self._begin(blind=blind)
+        if inspect.iscoroutine(result := work(txn)):
+            result.close()
+            raise TypeError("update() cannot await: give it a plain function, and call it through asyncio.to_thread")
+        if inspect.isgenerator(result) or inspect.isasyncgen(result):
+            raise TypeError("update() does not run a generator, whose writes would be lost: give it a plain function with a loop")
+        try:
+            return txn.commit()
+        except Aborted as abort:
+            return abort
 
     def snapshot(self, ts: int | None = None) -> "Snapshot":
         return Snapshot(self._stores, self.now() if ts is None else ts, self._seconds)
@@ -343,7 +361,7 @@ class Transaction(Snapshot):
             for error in errors:
                 # It waits only for an older transaction, so that two never wait for each other.
                 if not error.has(LOCKED) or error.message(LOCKED).number(2) > self.ts:
-                    raise Aborted(describe(error), retryable=not error.has(ABORT))
+                    raise refused_with(error)
             patience.wait(describe(errors[0]))
 
     def _keep_alive(self, primary: bytes, patience: Patience) -> None:

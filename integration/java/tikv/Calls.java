@@ -13,8 +13,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -114,11 +116,11 @@ public final class Calls {
       parse(a, puts::put, deletes::add);
       return settled(() -> db.write(puts, deletes.toArray(ByteString[]::new)));
     } else if (verb.equals("count")) {
-      return settled(() -> db.update(txn -> {
-        Map<ByteString, ByteString> values = txn.batchGet(keys(a));
-        keys(a).forEach(key -> txn.put(key, bytes(Long.toString(Long.parseLong(values.getOrDefault(key, bytes("0")).toStringUtf8()) + 1))));
-        parse(b, txn::put, txn::delete);
-      }));
+      return settled(() -> db.update(txn -> count(txn, a, b)));
+    } else if (verb.equals("burst")) {
+      return burst(Integer.parseInt(a), b);
+    } else if (verb.equals("starting")) {
+      return starting(Integer.parseInt(a));
     } else if (verb.equals("apart")) {
       return inThreads(Stream.of(a.split(",")).map(write -> () -> {
         Transaction txn = Transaction.begin(session);
@@ -153,6 +155,36 @@ public final class Calls {
         return outcome(txn);
       }
     }
+  }
+
+  private static void count(Transaction txn, String counters, String more) {
+    Map<ByteString, ByteString> values = txn.batchGet(keys(counters));
+    keys(counters).forEach(key -> txn.put(key, bytes(Long.toString(Long.parseLong(values.getOrDefault(key, bytes("0")).toStringUtf8()) + 1))));
+    parse(more, txn::put, txn::delete);
+  }
+
+  private static String burst(int updates, String counter) throws Exception {
+    AtomicInteger tries = new AtomicInteger();
+    CyclicBarrier together = new CyclicBarrier(updates);
+    String told = inThreads(Stream.<Callable<String>>generate(() -> () -> {
+      together.await();
+      return settled(() -> db.update(txn -> {
+        tries.incrementAndGet();
+        count(txn, counter, "z=1");
+      }));
+    }).limit(updates));
+    return told.contains("aborted") ? told : tries.toString();
+  }
+
+  private static String starting(int transactions) throws InterruptedException {
+    List<Thread> threads = Stream.generate(() -> new Thread(db::begin)).limit(transactions).toList();
+    threads.forEach(Thread::start);
+    for (Thread thread : threads) {
+      while (thread.getState() == Thread.State.RUNNABLE || thread.getState() == Thread.State.BLOCKED) {
+        Thread.sleep(1);
+      }
+    }
+    return Long.toString(threads.stream().filter(thread -> Arrays.toString(thread.getStackTrace()).contains("Control.timestamps")).count());
   }
 
   private static String within(Transaction txn, String own, String[] read) {

@@ -30,10 +30,13 @@ public final class Database implements AutoCloseable {
   }
 
   private static final long GIVE_UP_MS = 30_000;
+  private static final Runnable NO_TURN = () -> {};
   private static final Map<TiSession, Database> BY_SESSION = new WeakHashMap<>();
 
   private final Cluster cluster;
   private final Runnable closer;
+  private final Gate gate = new Gate();
+  private final Losers losers = new Losers();
 
   private Database(Cluster cluster, Runnable closer) {
     this.cluster = cluster;
@@ -80,7 +83,12 @@ public final class Database implements AutoCloseable {
 
   /** Returns a timestamp above that of every commit that has returned. */
   public long now() {
-    return cluster.timestamp();
+    return start(1);
+  }
+
+  private long start(int timestamps) {
+    Patience patience = cluster.patience();
+    return gate.pass(patience, () -> cluster.control().timestamps(timestamps, patience));
   }
 
   public Transaction begin() {
@@ -88,7 +96,7 @@ public final class Database implements AutoCloseable {
   }
 
   private Transaction begin(Transaction.Kind kind) {
-    return new Transaction(cluster, cluster.control().timestamps(2, cluster.patience()), kind);
+    return new Transaction(cluster, start(2), kind);
   }
 
   /** Returns a transaction that only reads, as of a timestamp. */
@@ -118,15 +126,26 @@ public final class Database implements AutoCloseable {
   }
 
   private <E extends Exception> long retry(Transaction.Kind kind, Work<E> work) throws E, Aborted, Unknown {
+    Runnable endTurn = NO_TURN;
     for (Patience patience = cluster.patience(); ; ) {
-      Transaction txn = begin(kind);
-      work.run(txn);
+      Aborted abort;
       try {
-        return txn.commit();
-      } catch (Aborted abort) {
-        if (!abort.retryable || !patience.pause()) {
-          throw abort;
+        Transaction txn = begin(kind);
+        work.run(txn);
+        try {
+          return txn.commit();
+        } catch (Aborted own) { // One that work throws is another transaction's.
+          abort = own;
         }
+      } finally {
+        endTurn.run();
+      }
+      if (!abort.retryable || !patience.pause()) {
+        throw abort;
+      }
+      endTurn = abort.lostOn == null ? NO_TURN : losers.awaitTurn(abort.lostOn, patience);
+      if (endTurn == null) {
+        throw abort;
       }
     }
   }

@@ -181,7 +181,7 @@ final class SequencedCommit {
       } else if (error.hasLocked()) {
         verdict = new Verdict(Finding.LOCKED, error);
       } else if (!error.getRetryable().startsWith(NOT_TAKEN_TEXT)) {
-        return new Verdict(new Aborted(error.toString(), error.getAbort().isEmpty()));
+        return new Verdict(new Aborted(error));
       }
     }
     return verdict;

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.tikv.common.TiSession;
+import org.tikv.kvproto.Kvrpcpb.KeyError;
 import org.tikv.kvproto.Kvrpcpb.Mutation;
 import org.tikv.kvproto.Kvrpcpb.Op;
 import org.tikv.shade.com.google.protobuf.ByteString;
@@ -24,6 +25,14 @@ public final class Transaction {
 
     /** Whether the same work may succeed in a new transaction. */
     public final boolean retryable;
+
+    /** The key on which it has lost to another transaction, or null. */
+    transient ByteString lostOn;
+
+    Aborted(KeyError refusal) {
+      this(refusal.toString(), refusal.getAbort().isEmpty());
+      lostOn = refusal.hasConflict() ? refusal.getConflict().getKey() : refusal.hasLocked() ? refusal.getLocked().getKey() : null;
+    }
 
     Aborted(String why, boolean retryable) {
       super(why);

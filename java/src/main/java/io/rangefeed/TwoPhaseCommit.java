@@ -95,7 +95,7 @@ final class TwoPhaseCommit {
       for (KeyError error : locked.reply.getErrorsList()) {
         // It waits only for an older transaction, so that two never wait for each other.
         if (!error.hasLocked() || error.getLocked().getLockVersion() > start) {
-          throw new Aborted(error.toString(), error.getAbort().isEmpty());
+          throw new Aborted(error);
         }
       }
       patience.await(locked.reply.getErrors(0));
