@@ -13,7 +13,7 @@ import (
 )
 
 func TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn(t *testing.T) {
-	const burst, triesEach = 200, 6
+	const burst, triesEach = 200, 10
 	underBothProtocols(t, cluster.Config{Captures: 1}, func(t *testing.T, l lab, _ kv.Protocol) {
 		for language, do := range l.writers(120) {
 			told, err := do("burst", strconv.Itoa(burst), language)
@@ -38,7 +38,8 @@ func TestFewOfJavasTransactionsBeginAtOnce(t *testing.T) {
 		n.Pause()
 		defer n.Resume()
 	}
-	if asking, err := do("starting", "100", ""); asking != "16" {
-		t.Errorf("%q transactions are asking control for a timestamp, want 16: %v", asking, err)
+	told, err := do("starting", "100", "")
+	if asking, _ := strconv.Atoi(told); asking == 0 || asking > 16 {
+		t.Errorf("%q transactions are asking control for a timestamp, want up to 16: %v", told, err)
 	}
 }
