@@ -13,9 +13,10 @@ import (
 )
 
 func TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn(t *testing.T) {
-	const burst, triesEach = 200, 10
+	const triesEach = 8
 	underBothProtocols(t, cluster.Config{Captures: 1}, func(t *testing.T, l lab, _ kv.Protocol) {
 		for language, do := range l.writers(120) {
+			burst := map[string]int{"python": 150, "java": 600}[language]
 			told, err := do("burst", strconv.Itoa(burst), language)
 			t.Logf("%s: %.100s tries", language, told)
 			if tries, notCount := strconv.Atoi(told); notCount != nil || tries > burst*triesEach {
