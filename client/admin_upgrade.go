@@ -43,16 +43,21 @@ func (a *Admin) TakePermits(ctx context.Context, req PermitRequest) ([]Permit, e
 	return reply.Permits, err
 }
 
+// maxUnknownAsks leaves a capture node ten seconds to rejoin a control node that has restarted, and so does not know it.
+const maxUnknownAsks = int(10 * time.Second / permitInterval)
+
 // AwaitPermits repeats TakePermits until the nodes may be stopped, or ctx ends. It passes each refusal to refused.
 func (a *Admin) AwaitPermits(ctx context.Context, req PermitRequest, refused func(error)) ([]Permit, error) {
 	if req.Holder == "" { // An answer may be lost, and the next question must not meet its permit as a stranger's.
 		req.Holder = rand.Text()
 	}
 	var last error
-	for {
+	for unknown := 0; ; {
 		permits, err := a.TakePermits(ctx, req)
 		refusal, answered := errors.AsType[*AdminError](err)
-		if err == nil || answered && refusal.Status != http.StatusConflict && refusal.Status != http.StatusServiceUnavailable {
+		if answered && refusal.Status == http.StatusNotFound && unknown < maxUnknownAsks {
+			unknown++
+		} else if err == nil || answered && refusal.Status != http.StatusConflict && refusal.Status != http.StatusServiceUnavailable {
 			return permits, err
 		}
 		if last == nil || ctx.Err() == nil {

@@ -188,3 +188,21 @@ func TestAStoreThatWaitsForAPeerIsAliveButNotReady(t *testing.T) {
 		s.awaitProbe(n, "/readyz", 200)
 	}
 }
+
+func TestAnAskerWaitsForACaptureNodeThatHasYetToRejoinControl(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 2})
+	late, control := s.Captures[1], s.Controls[0]
+	late.Pause()
+	control.Kill()
+	s.must(control.Start())
+	unknown := false
+	_, err := s.admin(s.control).AwaitPermits(s.context(), client.PermitRequest{Nodes: []string{late.Addr()}}, func(err error) {
+		if strings.Contains(err.Error(), "there is no node") {
+			unknown = true
+			late.Resume()
+		}
+	})
+	if err != nil || !unknown {
+		t.Errorf("control called the node unknown: %t, and the asker got %v", unknown, err)
+	}
+}
