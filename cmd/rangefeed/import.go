@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/backup/importer"
@@ -64,7 +67,9 @@ If the command is interrupted, run it again: it skips the rows that are there.`,
 		case <-cmd.Context().Done(): // Some of the client's waits ignore the context.
 			err = cmd.Context().Err()
 		}
-		if err != nil {
+		if refusal, ok := errors.AsType[*client.AdminError](err); ok && refusal.Status == http.StatusForbidden || status.Code(err) == codes.PermissionDenied {
+			return fmt.Errorf("%w; give import an admin's certificate with --certs", err)
+		} else if err != nil {
 			return unlessInterrupted(cmd, err)
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -126,6 +127,9 @@ func (f *File) retry(ctx context.Context, step func() error) error {
 	began := time.Now()
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
 		err := step()
+		if refusal, ok := errors.AsType[*client.AdminError](err); ok && refusal.Status == http.StatusForbidden {
+			return err
+		}
 		final := err == nil || errors.Is(err, ErrUndecided) || errors.Is(err, ErrOldStore)
 		if final || time.Since(began) > patience || !sleep.For(ctx, pause) {
 			return err
