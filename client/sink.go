@@ -72,6 +72,8 @@ type SinkReport struct {
 	Owned *Timestamp
 	// Length measures the destination's log of progress, if it has one, and only a loss makes it fall. Nil leaves the last that was reported. See [SinkRecordsLost].
 	Length *uint64
+	// Commit, with Length, is the last one of a destination that numbers its events.
+	Commit *SinkCommit
 	// SetBack moves the holds of some consumers of Intervals back, as no Ack does, for a destination
 	// that was restored. It passes over one that would then be below the horizon, or have lapsed.
 	SetBack map[string]Timestamp
@@ -83,6 +85,10 @@ type SinkReport struct {
 	// LoadBegan is the timestamp of the rolling snapshot that the destination is amid, or zero. Nil leaves the last that was reported.
 	LoadBegan *Timestamp
 }
+
+// A SinkCommit reserves the numbers of its events. Its report is refused with [SinkRecordsLost] unless the last ID that the
+// cluster has taken is ID or After. An empty After begins a new sequence of numbers. A cluster before version 3 checks nothing.
+type SinkCommit struct{ ID, After string }
 
 // A SinkLoad says how far a sink's snapshot has come. See [Pace].
 type SinkLoad struct {
@@ -137,6 +143,9 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	}
 	for _, s := range r.Siblings {
 		report.Siblings = append(report.Siblings, &pb.SinkSibling{Name: s.Name, Destination: s.Destination, Formerly: s.Formerly})
+	}
+	if commit := r.Commit; commit != nil {
+		report.Commit = &pb.SinkCommit{Id: commit.ID, After: commit.After}
 	}
 	if l := r.Load; l != nil {
 		report.Load = &pb.SinkLoad{Rows: l.Rows, RowsPerSecond: l.RowsPerSecond, LeftSeconds: uint64(l.Left.Seconds())}

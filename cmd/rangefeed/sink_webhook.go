@@ -29,13 +29,16 @@ id and the same bytes. Requests are signed as Standard Webhooks prescribes.`,
 	f.StringVar(&cfg.Secret, "secret", "", "the `SECRET` that signs requests (default: one that is made and kept in the outbox, as the file secret)")
 	f.StringVar(&cfg.Outbox, "outbox", "rangefeed-outbox", "a `DIR`, or s3://BUCKET/PREFIX, for the sink's progress and its last batches")
 	f.StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of an S3 service other than Amazon's")
-	f.BoolVar(&cfg.Before, "before", false, "add each change's previous value")
+	before := f.Bool("before", false, "add each change's previous value")
 	require(cmd, "to")
 	return sinkVerb(cmd, "table", 500*time.Millisecond, func(_ string, set *tables.Set) (sink.Destination, error) {
 		if !strings.HasPrefix(cfg.Outbox, "s3://") {
 			if err := refuseUnused(cmd, "unless --outbox begins with s3://", "s3-endpoint"); err != nil {
 				return nil, err
 			}
+		}
+		if f.Changed("before") {
+			cfg.Before = before
 		}
 		cfg.Tables = set
 		return webhook.New(cfg)

@@ -11,13 +11,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -122,9 +122,6 @@ func TestAWebhookUsesNoNumberAgainAfterItsNameWasDeleted(t *testing.T) {
 
 func TestAWebhookThatWakesUsesNoNumberAgainAfterACopyHasRunAndItsNameWasDeleted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A paused webhook sink reuses numbers if a copy of its outbox has run and its name has been deleted", `event \d+ was .*, and is now|has applied \S+ 0 times`) {
-		return
-	}
 	e, l, original, copied := startNumberedEndpoint(t), startLab(t), t.TempDir(), t.TempDir()
 	first := l.start(t, e.sink(original)...)
 	first.says("copying")
@@ -189,9 +186,6 @@ func (w heldWriter) Commit(ctx context.Context, p sink.Progress) error {
 
 func TestWebhooksThatStartTogetherOnDivergedOutboxesUseNoNumberTwice(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "Webhook sinks that start at the same moment on two diverged copies of an outbox can reuse numbers", `event \d+ was .*, and is now|has applied \S+ 0 times`) {
-		return
-	}
 	e, l, ahead, behind := startNumberedEndpoint(t), startLab(t), t.TempDir(), t.TempDir()
 	run := func(outbox string, h *heldOutbox) (err error) {
 		h.announced = map[uint64]bool{}
@@ -225,6 +219,28 @@ func TestWebhooksThatStartTogetherOnDivergedOutboxesUseNoNumberTwice(t *testing.
 		close(checked)
 		note.Printf(t, "the earlier sink ended with %v", <-ended)
 	})})
-	note.Printf(t, "the later sink ended with %v", err) // Either may be refused.
+	note.Printf(t, "the later sink ended with %v", err)
 	e.hasOnce("load/1")
+	must(t, run(behind, &heldOutbox{mayAnnounce: 9})) // The one that lost has superseded nobody.
+	e.hasOnce("load/2")
+}
+
+func TestAnEarlierReleasesWebhookSendsPreviousValuesUntilItIsToldNotTo(t *testing.T) {
+	t.Parallel()
+	e, l, outbox := startNumberedEndpoint(t), startLab(t), t.TempDir()
+	step := func(value string, flags ...string) {
+		l.commit(t, "load/1", value)
+		l.catchUp(t, e.sink(outbox, flags...)...).exits(0, "")
+	}
+	step("offered", "--before")
+	commits, _ := filepath.Glob(outbox + "/hook.0/commits/*")
+	last, err := os.ReadFile(commits[len(commits)-1])
+	must(t, err, os.WriteFile(commits[len(commits)-1], []byte(strings.Replace(string(last), `,"before":true`, "", 1)), 0o600))
+	step("booked")
+	step("loaded")
+	e.hasOnce(`"before":"offered"`)
+	e.hasOnce(`"before":"booked"`)
+	step("delivered", "--before=false")
+	step("paid")
+	e.hasOnce(`"value":"paid"}`)
 }

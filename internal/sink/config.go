@@ -113,7 +113,7 @@ func (cfg Config) KeysOf(wanted func(table string) bool) client.Keys {
 	return keys
 }
 
-// A job is what one run of a sink has been asked to do. It never changes, so all parts of the sink share it.
+// A job is what one run of a sink has been asked to do. It does not change once the run owns its destination, so all parts of the sink share it.
 type job struct {
 	cfg      Config // Its Keys are those of all tables.
 	needs    Needs

@@ -29,6 +29,9 @@ func (r *runner) copy(ctx context.Context) error {
 		return err
 	}
 	defer w.Close()
+	if !r.owner.claimed && !r.needs.Before && r.destination.Needs().Before { // Nothing has read the feed yet.
+		r.needs.Before = true
+	}
 	r.reporter.notePlace(w.Place())
 	if p, err = p.WithLoadOpened(r.needs.Tables); err != nil {
 		return err
@@ -78,7 +81,7 @@ func (r *runner) open(ctx context.Context) (w Writer, _ Progress, _ error) {
 		Resend:       r.loads.resends(),
 		Refuse:       func(c client.Change, reason error) error { return r.deadLetters.refuse(ctx, w, c, reason) },
 		Unwanted:     r.discards.orders.versions,
-		Announce:     r.numbers.announce,
+		Announce:     func(ctx context.Context, length uint64) error { return r.numbers.announce(ctx, w, length) },
 		Committed:    r.losses.noteCommitted,
 		replaying:    &r.deadLetters.replaying,
 		requests:     r.requests,
@@ -113,12 +116,15 @@ func (r *runner) claim(ctx context.Context, w Writer, p Progress, acknowledged c
 			return p, Fatal(err)
 		}
 	}
+	if err := r.numbers.probe(ctx, w); err != nil {
+		return p, err
+	}
 	r.deadLetters.resume(p)
 	if p, err = r.owner.claim(ctx, w, p, r.commit); err != nil {
 		return p, err
 	}
 	p.Letters = r.deadLetters.letters.list()
-	r.noteStored(p)
+	r.noteStored(w, p)
 	return p, nil
 }
 
@@ -295,7 +301,7 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 		r.discards.logDiscard(l)
 	}
 	r.losses.noteCommitted()
-	r.noteStored(p)
+	r.noteStored(w, p)
 	if p.Unlogged != 0 {
 		p.Unlogged = 0
 		return r.commit(ctx, w, p)
@@ -303,7 +309,10 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 	return p, nil
 }
 
-func (r *runner) noteStored(p Progress) {
+func (r *runner) noteStored(w Writer, p Progress) {
+	if r.stored.Load() == nil {
+		r.numbers.noteCommit(w)
+	}
 	r.reporter.noteProgress(p, r.partitions.siblingsFor(p)) // First, so that whoever follows p reports it.
 	r.stored.Store(&p)
 	if p.Loading {

@@ -90,6 +90,13 @@ func (r *reporter) noteLength(length uint64) {
 	r.report.Length = &length
 }
 
+// noteCommit makes each report from now on depend on the cluster's taking that commit.
+func (r *reporter) noteCommit(commit client.SinkCommit, length uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Commit, r.report.Length = &commit, &length
+}
+
 func (r *reporter) noteProgress(p Progress, siblings []client.SinkReport) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -138,7 +145,7 @@ func (r *reporter) isAnothers(ctx context.Context, name string, p Progress) bool
 // askAsOwner fails if the name has become another's, and notes whether this instance has been superseded. If neither, the cluster sets these holds back.
 func (r *reporter) askAsOwner(ctx context.Context, setBack map[string]client.Timestamp) error {
 	question := r.current()
-	question.Process, question.Discarded, question.Length, question.SetBack = "", nil, nil, setBack
+	question.Process, question.Discarded, question.Length, question.Commit, question.SetBack = "", nil, nil, nil, setBack
 	if isNameTaken(r.deliver(ctx, question)) && r.isOf(question.Destination) {
 		return &nameTakenError{name: r.cfg.Name}
 	}

@@ -68,8 +68,8 @@ func (r *SinkReport) Check() error {
 	if !r.Alive() && !slices.Contains([]string{SinkFailed, SinkStopped, SinkFinished}, r.GetState()) {
 		return fmt.Errorf("%.40q is not a state of a sink", r.GetState())
 	}
-	if len(r.Consumers) > maxSinkConsumers || max(len(r.Kind), len(r.Host), len(r.Process), len(r.Destination), len(r.Formerly)) > maxSinkLabelBytes {
-		return fmt.Errorf("a sink has at most %d consumers, and a kind, host, process and destination of at most %d bytes", maxSinkConsumers, maxSinkLabelBytes)
+	if len(r.Consumers) > maxSinkConsumers || max(len(r.Kind), len(r.Host), len(r.Process), len(r.Destination), len(r.Formerly), len(r.Commit.GetId())) > maxSinkLabelBytes {
+		return fmt.Errorf("a sink has at most %d consumers, and a kind, host, process, destination and commit of at most %d bytes", maxSinkConsumers, maxSinkLabelBytes)
 	}
 	durations := []int64{r.ErrorAgeMs, r.GetDeadLetterAgeMs()}
 	for _, c := range r.Consumers {

@@ -85,7 +85,9 @@ type SinkReport struct {
 	// Absent unless a snapshot is being copied.
 	Load *SinkLoad `protobuf:"bytes,190,opt,name=load,proto3" json:"load,omitempty"`
 	// The timestamp of the rolling snapshot that the destination is amid, or 0. Control keeps the last that was reported.
-	LoadBegan     *uint64 `protobuf:"varint,191,opt,name=load_began,json=loadBegan,proto3,oneof" json:"load_began,omitempty"`
+	LoadBegan *uint64 `protobuf:"varint,191,opt,name=load_began,json=loadBegan,proto3,oneof" json:"load_began,omitempty"`
+	// With length, the last commit of a destination that numbers its events. Before cluster version 3 it is left out.
+	Commit        *SinkCommit `protobuf:"bytes,152,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,68 @@ func (x *SinkReport) GetLoadBegan() uint64 {
 	return 0
 }
 
+func (x *SinkReport) GetCommit() *SinkCommit {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+// A SinkCommit reserves the numbers of its events by a compare-and-set. Control keeps the last id, and refuses a report
+// with the code "records_lost" unless that is the report's id or the one that it comes after.
+type SinkCommit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty if the commit begins a new sequence of numbers, and so may follow any.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkCommit) Reset() {
+	*x = SinkCommit{}
+	mi := &file_sink_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkCommit) ProtoMessage() {}
+
+func (x *SinkCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkCommit.ProtoReflect.Descriptor instead.
+func (*SinkCommit) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SinkCommit) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SinkCommit) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 // A SinkLength is the length that a sink had reported for a destination.
 type SinkLength struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -307,7 +371,7 @@ type SinkLength struct {
 
 func (x *SinkLength) Reset() {
 	*x = SinkLength{}
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +383,7 @@ func (x *SinkLength) String() string {
 func (*SinkLength) ProtoMessage() {}
 
 func (x *SinkLength) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +396,7 @@ func (x *SinkLength) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkLength.ProtoReflect.Descriptor instead.
 func (*SinkLength) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{1}
+	return file_sink_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SinkLength) GetName() string {
@@ -366,7 +430,7 @@ type SinkLengths struct {
 
 func (x *SinkLengths) Reset() {
 	*x = SinkLengths{}
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +442,7 @@ func (x *SinkLengths) String() string {
 func (*SinkLengths) ProtoMessage() {}
 
 func (x *SinkLengths) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +455,7 @@ func (x *SinkLengths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkLengths.ProtoReflect.Descriptor instead.
 func (*SinkLengths) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{2}
+	return file_sink_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SinkLengths) GetSinks() []*SinkLength {
@@ -414,7 +478,7 @@ type SinkLoad struct {
 
 func (x *SinkLoad) Reset() {
 	*x = SinkLoad{}
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +490,7 @@ func (x *SinkLoad) String() string {
 func (*SinkLoad) ProtoMessage() {}
 
 func (x *SinkLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +503,7 @@ func (x *SinkLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkLoad.ProtoReflect.Descriptor instead.
 func (*SinkLoad) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{3}
+	return file_sink_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SinkLoad) GetRows() uint64 {
@@ -475,7 +539,7 @@ type SinkSibling struct {
 
 func (x *SinkSibling) Reset() {
 	*x = SinkSibling{}
-	mi := &file_sink_proto_msgTypes[4]
+	mi := &file_sink_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +551,7 @@ func (x *SinkSibling) String() string {
 func (*SinkSibling) ProtoMessage() {}
 
 func (x *SinkSibling) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[4]
+	mi := &file_sink_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +564,7 @@ func (x *SinkSibling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkSibling.ProtoReflect.Descriptor instead.
 func (*SinkSibling) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{4}
+	return file_sink_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SinkSibling) GetName() string {
@@ -538,7 +602,7 @@ type SinkRun struct {
 
 func (x *SinkRun) Reset() {
 	*x = SinkRun{}
-	mi := &file_sink_proto_msgTypes[5]
+	mi := &file_sink_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +614,7 @@ func (x *SinkRun) String() string {
 func (*SinkRun) ProtoMessage() {}
 
 func (x *SinkRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[5]
+	mi := &file_sink_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +627,7 @@ func (x *SinkRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRun.ProtoReflect.Descriptor instead.
 func (*SinkRun) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{5}
+	return file_sink_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SinkRun) GetName() string {
@@ -607,7 +671,7 @@ type SinkConsumer struct {
 
 func (x *SinkConsumer) Reset() {
 	*x = SinkConsumer{}
-	mi := &file_sink_proto_msgTypes[6]
+	mi := &file_sink_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +683,7 @@ func (x *SinkConsumer) String() string {
 func (*SinkConsumer) ProtoMessage() {}
 
 func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[6]
+	mi := &file_sink_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +696,7 @@ func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkConsumer.ProtoReflect.Descriptor instead.
 func (*SinkConsumer) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{6}
+	return file_sink_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SinkConsumer) GetName() string {
@@ -666,7 +730,7 @@ type SinkReportResponse struct {
 
 func (x *SinkReportResponse) Reset() {
 	*x = SinkReportResponse{}
-	mi := &file_sink_proto_msgTypes[7]
+	mi := &file_sink_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +742,7 @@ func (x *SinkReportResponse) String() string {
 func (*SinkReportResponse) ProtoMessage() {}
 
 func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[7]
+	mi := &file_sink_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +755,7 @@ func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReportResponse.ProtoReflect.Descriptor instead.
 func (*SinkReportResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{7}
+	return file_sink_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SinkReportResponse) GetDeletions() uint64 {
@@ -706,7 +770,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xbd\a\n" +
+	"sink.proto\x12\frangefeed.v1\"\xf0\a\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -736,7 +800,8 @@ const file_sink_proto_rawDesc = "" +
 	"\bsiblings\x18\xb4\x01 \x03(\v2\x19.rangefeed.v1.SinkSiblingR\bsiblings\x12+\n" +
 	"\x04load\x18\xbe\x01 \x01(\v2\x16.rangefeed.v1.SinkLoadR\x04load\x12#\n" +
 	"\n" +
-	"load_began\x18\xbf\x01 \x01(\x04H\x06R\tloadBegan\x88\x01\x01B\x15\n" +
+	"load_began\x18\xbf\x01 \x01(\x04H\x06R\tloadBegan\x88\x01\x01\x121\n" +
+	"\x06commit\x18\x98\x01 \x01(\v2\x18.rangefeed.v1.SinkCommitR\x06commitB\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
@@ -745,7 +810,11 @@ const file_sink_proto_rawDesc = "" +
 	"_discardedB\t\n" +
 	"\a_lengthB\b\n" +
 	"\x06_ownedB\r\n" +
-	"\v_load_began\"Z\n" +
+	"\v_load_began\"2\n" +
+	"\n" +
+	"SinkCommit\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"Z\n" +
 	"\n" +
 	"SinkLength\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -787,27 +856,29 @@ func file_sink_proto_rawDescGZIP() []byte {
 	return file_sink_proto_rawDescData
 }
 
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_sink_proto_goTypes = []any{
 	(*SinkReport)(nil),         // 0: rangefeed.v1.SinkReport
-	(*SinkLength)(nil),         // 1: rangefeed.v1.SinkLength
-	(*SinkLengths)(nil),        // 2: rangefeed.v1.SinkLengths
-	(*SinkLoad)(nil),           // 3: rangefeed.v1.SinkLoad
-	(*SinkSibling)(nil),        // 4: rangefeed.v1.SinkSibling
-	(*SinkRun)(nil),            // 5: rangefeed.v1.SinkRun
-	(*SinkConsumer)(nil),       // 6: rangefeed.v1.SinkConsumer
-	(*SinkReportResponse)(nil), // 7: rangefeed.v1.SinkReportResponse
+	(*SinkCommit)(nil),         // 1: rangefeed.v1.SinkCommit
+	(*SinkLength)(nil),         // 2: rangefeed.v1.SinkLength
+	(*SinkLengths)(nil),        // 3: rangefeed.v1.SinkLengths
+	(*SinkLoad)(nil),           // 4: rangefeed.v1.SinkLoad
+	(*SinkSibling)(nil),        // 5: rangefeed.v1.SinkSibling
+	(*SinkRun)(nil),            // 6: rangefeed.v1.SinkRun
+	(*SinkConsumer)(nil),       // 7: rangefeed.v1.SinkConsumer
+	(*SinkReportResponse)(nil), // 8: rangefeed.v1.SinkReportResponse
 }
 var file_sink_proto_depIdxs = []int32{
-	6, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
-	4, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
-	3, // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
-	1, // 3: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
+	5, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
+	4, // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
+	1, // 3: rangefeed.v1.SinkReport.commit:type_name -> rangefeed.v1.SinkCommit
+	2, // 4: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_sink_proto_init() }
@@ -816,14 +887,14 @@ func file_sink_proto_init() {
 		return
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[6].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

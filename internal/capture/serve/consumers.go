@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -95,6 +96,9 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 		if err := node.CheckConsumer(ctx, c.Name); err != nil {
 			return err
 		}
+	}
+	if report.Commit != nil && s.node.Version.Active() < version.Recorded {
+		report.Commit = nil
 	}
 	return s.askAbout(ctx, report.Name, func(ctx context.Context) error {
 		err := s.cfg.Control.ReportSink(ctx, report)

@@ -74,7 +74,8 @@ func CheckPassedOn(r *pb.SinksRecord, report *pb.SinkReport, final timestamp.TS)
 		last = r.Sinks[i].Report
 	}
 	// A length is even while its commit is under way, and one more once that has succeeded.
-	if report.GetDiscarded() > last.GetDiscarded() || report.Process != "" && report.GetLength() > last.GetLength()|1 {
+	commits := report.GetLength() > last.GetLength()|1 || report.Commit != nil && report.Commit.Id != last.GetCommit().GetId()
+	if report.GetDiscarded() > last.GetDiscarded() || report.Process != "" && commits {
 		return pb.ErrPassedOn
 	}
 	return nil

@@ -84,6 +84,8 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return nil
 	case onlyAsks, found && stale(report, last) && report.Started <= started && report.GetDiscarded() <= last.GetDiscarded():
 		return nil
+	case report.Commit != nil && !follows(report, last):
+		return pb.ErrRecordsLost
 	}
 	// A sink that a supervisor restarts knows nothing of the error that ended
 	// it, so the last error stays until there is another.
@@ -96,7 +98,10 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	if report.Length != nil {
 		forgetInherited(r, report.Name)
 	} else if found {
-		entry.Report.Length = last.Length
+		entry.Report.Length, entry.Report.Commit = last.Length, last.Commit
+	}
+	if commit := entry.Report.Commit; commit != nil {
+		entry.Report.Commit = &pb.SinkCommit{Id: commit.Id}
 	}
 	if report.LoadBegan == nil && found {
 		entry.Report.LoadBegan = last.LoadBegan
@@ -121,6 +126,21 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		r.Sinks = slices.Insert(r.Sinks, i, entry)
 	}
 	return nil
+}
+
+// follows reports whether a report's commit may take the place of the last. A stored length without an id is from
+// before cluster version 3, and can only be compared.
+func follows(report, last *pb.SinkReport) bool {
+	switch id := last.GetCommit().GetId(); {
+	case report.GetLength()|1 < last.GetLength(): // A length is one more once its commit has succeeded.
+		return false
+	case report.Commit.After == "":
+		return true
+	case id == "":
+		return last.GetLength() > 0
+	default:
+		return id == report.Commit.Id || id == report.Commit.After
+	}
 }
 
 // collide reports whether a stored report and a new one are of different destinations under one name. A sink and

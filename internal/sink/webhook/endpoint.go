@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"net/url"
@@ -28,10 +27,8 @@ const (
 	limitMemory = time.Minute
 	// A request that has timed out cannot be halved, since it may have been taken under its id. So its next try gets twice the time.
 	firstTimeout, maxTimeout = time.Minute, time.Hour
-	maxRetryAfter            = 10 * time.Minute
 	secretPrefix             = "whsec_"
 	minSecretBytes           = 24
-	maxAnswerBytes           = 64 << 10
 )
 
 var errTooLarge, errTooSlow = errors.New("too large"), errors.New("the request has timed out")
@@ -49,6 +46,8 @@ type endpoint struct {
 	refusedAt atomic.Pointer[time.Time]
 	// timedOut is how long the last request waited in vain, or zero once one has been taken.
 	timedOut atomic.Int64
+	// rejectedSince is when it began to answer that the request itself is at fault, or nil if its last answer was another.
+	rejectedSince atomic.Pointer[time.Time]
 }
 
 func newEndpoint(address string) (*endpoint, error) {
@@ -83,6 +82,8 @@ func (e *endpoint) forgetOldLimit() {
 	}
 }
 
+func (e *endpoint) hasTakenAny() bool { return e.taken.Load() != nil }
+
 func (e *endpoint) has(m mark) bool {
 	taken := e.taken.Load()
 	return taken != nil && taken.stream == m.stream && taken.event >= m.event
@@ -105,13 +106,14 @@ func (e *endpoint) send(ctx context.Context, first mark, events [][]byte) error 
 	if err == nil {
 		e.taken.Store(&mark{first.stream, last})
 		e.timedOut.Store(0)
+		return nil
 	}
 	if errors.Is(err, errTooSlow) {
 		return fmt.Errorf("%w; it has %d events, from %.300s; if this goes on, raise the timeout of the endpoint or its proxy, or answer it with 413 to have it halved",
 			err, len(events), heading(events[0]))
 	}
 	if !errors.Is(err, errTooLarge) {
-		return err
+		return fmt.Errorf("%w; the request has events %d to %d, from %.300s", err, first.event, last, heading(events[0]))
 	}
 	if len(events) == 1 {
 		return sink.Fatal(fmt.Errorf("%s refuses a request of %d bytes with the one event %.300s: raise its limit on the size of a body, or its proxy's, and start the sink again",
@@ -157,34 +159,12 @@ func (e *endpoint) post(ctx context.Context, id string, body []byte) error {
 		e.timedOut.Store(int64(timeout))
 		return fmt.Errorf("post to %s: %w after %s", e.url.Host, errTooSlow, timeout)
 	}
+	if errors.Is(err, http.ErrSchemeMismatch) && !e.hasTakenAny() {
+		return sink.Fatal(fmt.Errorf("post to %s: %w; check --to", e.url.Host, http.ErrSchemeMismatch))
+	}
 	if err != nil {
 		return fmt.Errorf("post to %s: %w", e.url.Host, errors.Unwrap(err)) // The wrapper has the whole URL.
 	}
 	defer resp.Body.Close()
-	answer, _ := io.ReadAll(io.LimitReader(resp.Body, maxAnswerBytes)) // The status is all that counts.
-	err = fmt.Errorf("%s answers %s: %.200q", e.url.Host, resp.Status, bytes.TrimSpace(answer))
-	switch code := resp.StatusCode; {
-	case code/100 == 2:
-		return nil
-	case code == http.StatusRequestEntityTooLarge:
-		return errTooLarge
-	case code == http.StatusGone, e.taken.Load() == nil && code < 500 && code != http.StatusRequestTimeout && code != http.StatusTooManyRequests:
-		return sink.Fatal(fmt.Errorf("%w; check --to, which must not redirect, and that the endpoint has the same secret", err))
-	case code == http.StatusRequestTimeout, code == http.StatusGatewayTimeout:
-		err = fmt.Errorf("%w: %w", errTooSlow, err)
-	}
-	select {
-	case <-time.After(min(retryAfter(resp.Header.Get("Retry-After")), maxRetryAfter)):
-	case <-ctx.Done():
-	}
-	return err
-}
-
-// retryAfter reads a number of seconds or a date. Anything else asks for no wait.
-func retryAfter(header string) time.Duration {
-	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
-		return time.Duration(seconds) * time.Second
-	}
-	at, _ := http.ParseTime(header)
-	return max(time.Until(at), 0)
+	return e.judge(ctx, resp)
 }

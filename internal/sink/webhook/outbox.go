@@ -6,13 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
@@ -21,35 +21,6 @@ import (
 type outbox struct {
 	objects objects.Store
 	slot    string
-}
-
-// A commit is some batches, and the progress that the sink has made once they are posted.
-type commit struct {
-	Number uint64 `json:"number"` // From 1.
-	// Idle counts the commits after the first that added no event.
-	Idle uint64 `json:"idle,omitempty"`
-	// Stream names the sequence in which the events are numbered, and Events is how many it has had.
-	Stream   string        `json:"stream"`
-	Events   uint64        `json:"events"`
-	Batches  []batch       `json:"batches"`
-	Progress sink.Progress `json:"progress"`
-	// Count and Digest sum the changes since the last checkpoint event.
-	Count  uint64 `json:"count"`
-	Digest uint64 `json:"digest,string"`
-	// Passed is the checkpoint of the last earlier commit outside a load. No checkpoint event may repeat it.
-	Passed client.Timestamp `json:"passed,omitempty"`
-	// Before says that changes have come with their previous values.
-	Before bool `json:"before,omitempty"`
-}
-
-// length rises only with new events, so an outbox that lacks some cannot catch up by being taken over.
-func (c commit) length() uint64 { return c.Number - c.Idle }
-
-// A batch is a file with one event on each line.
-type batch struct {
-	File     string `json:"file"`
-	First    uint64 `json:"first"` // The number of its first event.
-	Checksum uint64 `json:"checksum,string"`
 }
 
 func (o outbox) commits() objects.Sequence {
@@ -73,6 +44,21 @@ func (o outbox) last(ctx context.Context) (c commit, _ error) {
 	if err != nil || number == 0 {
 		return c, err
 	}
+	return o.decode(number, data)
+}
+
+// at returns the zero commit if that one has been removed.
+func (o outbox) at(ctx context.Context, number uint64) (commit, error) {
+	data, err := o.objects.Read(ctx, o.commits().Path(number))
+	if errors.Is(err, fs.ErrNotExist) {
+		return commit{}, nil
+	} else if err != nil {
+		return commit{}, err
+	}
+	return o.decode(number, data)
+}
+
+func (o outbox) decode(number uint64, data []byte) (c commit, _ error) {
 	if json.Unmarshal(data, &c) != nil || c.Number != number || c.Progress.Version == 0 {
 		return commit{}, damaged(o.commits().Path(number))
 	}

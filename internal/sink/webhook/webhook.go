@@ -8,7 +8,8 @@
 //	NAME.PARTITION/batches/7-RANDOM
 //
 // Commits are numbered, and created only if absent. A copy's first commit takes over the batches of the last one,
-// and it posts those before it stages any more.
+// and it posts those before it stages any more. The outbox may have been copied, so a batch is posted only once the
+// cluster has reserved its numbers.
 package webhook
 
 import (
@@ -19,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"strings"
 
@@ -34,8 +36,10 @@ type Config struct {
 	Secret     string
 	Outbox     string // A directory, or s3://BUCKET/PREFIX.
 	S3Endpoint string
-	Before     bool // Changes come with their previous values.
-	Tables     *tables.Set
+	// Before says whether changes come with their previous values. If it is nil they do not, unless the outbox is from a
+	// release that did not record whether they did.
+	Before *bool
+	Tables *tables.Set
 }
 
 // A Destination is an endpoint with its outbox.
@@ -44,6 +48,7 @@ type Destination struct {
 	endpoint *endpoint
 	objects  objects.Store
 	place    string
+	before   bool // Whether changes come with their previous values.
 }
 
 // A mark names one event.
@@ -62,13 +67,13 @@ func New(cfg Config) (*Destination, error) {
 		return nil, err
 	}
 	store, place, err := objects.Open(cfg.Outbox, cfg.S3Endpoint)
-	return &Destination{cfg: cfg, endpoint: e, objects: store, place: place}, err
+	return &Destination{cfg: cfg, endpoint: e, objects: store, place: place, before: isTrue(cfg.Before)}, err
 }
 
 // Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
 	schema := sink.SchemaOf(d.cfg.Tables, func(t *tables.Table) string { return t.Name })
-	return sink.Needs{Tables: d.cfg.Tables, Schema: schema, Before: d.cfg.Before, Appends: true, Numbered: true}
+	return sink.Needs{Tables: d.cfg.Tables, Schema: schema, Before: d.before, Appends: true, Numbered: true}
 }
 
 // Open implements sink.Destination.
@@ -83,9 +88,8 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if w.last, err = w.outbox.last(ctx); err == nil {
 		err = cmp.Or(s.Admit(w.last.Progress), w.CheckSiblings(ctx))
 	}
-	if err == nil && w.last.Before && !d.cfg.Before {
-		err = sink.Fatal(errors.New("this sink has run with --before, and without it the endpoint would take each change for that of a new key; " +
-			"give --before again, or start a sink with a new --name"))
+	if err == nil {
+		w.before, err = d.resumeBefore(w.last)
 	}
 	if err == nil && d.endpoint.signer == nil {
 		err = d.useKeptSecret(ctx)
@@ -94,6 +98,23 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		return nil, sink.Progress{}, err
 	}
 	return w, w.last.Progress, nil
+}
+
+func isTrue(b *bool) bool { return b != nil && *b }
+
+// resumeBefore keeps previous values coming to an endpoint that may count on them. It returns what the next commit is to record.
+func (d *Destination) resumeBefore(last commit) (*bool, error) {
+	switch {
+	case isTrue(last.Before) && !isTrue(d.cfg.Before):
+		return nil, sink.Fatal(errors.New("this sink has run with --before, and without it the endpoint would take each change for that of a new key; " +
+			"give --before again, or start a sink with a new --name"))
+	case last.Number == 0 || last.Before != nil || d.cfg.Before != nil:
+		return new(d.before), nil
+	case !d.before:
+		slog.Warn("sending previous values, since the release that began this outbox did not record whether it did; start the sink once with --before or --before=false")
+		d.before = true
+	}
+	return last.Before, nil
 }
 
 // useKeptSecret makes the outbox's secret, unless it has one.

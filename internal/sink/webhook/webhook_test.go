@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -245,7 +246,7 @@ func TestBatchesGrowAgainOnceALimitIsGone(t *testing.T) {
 func TestPreviousValuesCanBeAddedButNotTakenAway(t *testing.T) {
 	r, w := newReceiver(t)
 	d := w.(*writer).Destination
-	d.cfg.Before = true
+	d.cfg.Before, d.before = new(true), true
 	w, err := r.connect(d)
 	r.must(err)
 	r.must(r.commit(w, 2, 1, 1))
@@ -266,5 +267,64 @@ func TestALaterLoadRepeatsNoCheckpoint(t *testing.T) {
 	r.must(r.commit(w, 3, 0, 0))
 	if all := strings.Join(r.taken, "\n"); strings.Count(all, `"checkpoint","ts":"2"`) != 1 || strings.Count(all, `"checkpoint","ts":"3"`) != 1 {
 		t.Errorf("the endpoint has:\n%s", all)
+	}
+}
+
+func TestARequestThatIsAlwaysRejectedEndsTheSinkWithItsKey(t *testing.T) {
+	for code, ends := range map[int]bool{400: true, 422: true, 404: false, 500: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r, w := newReceiver(t)
+			r.must(r.commit(w, 2, 0, 0))
+			r.answer = func(w http.ResponseWriter, _ string) { w.WriteHeader(code) }
+			const advice = "start the sink again"
+			if err := r.commit(w, 3, 1, 3); err == nil || strings.Contains(err.Error(), advice) {
+				t.Fatalf("the first %d gave %v", code, err)
+			}
+			time.Sleep(rejectionPatience)
+			_, err := r.connect(w.(*writer).Destination)
+			if said := fmt.Sprint(err); strings.Contains(said, advice) != ends || !strings.Contains(said, `"key":"key0"`) || strings.Contains(said, "vvv") {
+				t.Errorf("a lasting %d gave %v", code, err)
+			}
+		})
+	}
+}
+
+func TestOnlyReservedBatchesStayInAStreamThatTheClusterHasForgotten(t *testing.T) {
+	for _, reserved := range []bool{true, false} {
+		r, opened := newReceiver(t)
+		w := opened.(*writer)
+		r.must(r.commit(w, 2, 0, 0))
+		old, forgotten := w.last.Stream, !reserved
+		w.session.Committed = func() {}
+		w.session.Announce = func(context.Context, uint64) error {
+			if forgotten && w.last.Stream == old {
+				return sink.ErrNumbersUnknown
+			}
+			return nil
+		}
+		r.answer = func(w http.ResponseWriter, _ string) { w.WriteHeader(http.StatusServiceUnavailable) }
+		if r.commit(w, 3, 1, 1) == nil {
+			t.Fatal("the request was taken")
+		}
+		r.answer, r.taken, forgotten = nil, nil, true
+		r.must(w.Release(t.Context()))
+		want := w.last.Stream + `","first":1,"last":2,`
+		if reserved {
+			want = old + `","first":2,"last":3,`
+		}
+		if len(r.taken) != 1 || !strings.Contains(r.taken[0], want) || w.last.Stream == old {
+			t.Errorf("reserved is %t, and the endpoint has %v, want %s", reserved, r.taken, want)
+		}
+	}
+}
+
+func TestAProbePostsNoNumberThatIsNotReserved(t *testing.T) {
+	r, w := newReceiver(t)
+	r.must(r.commit(w, 2, 1, 1))
+	w.(*writer).released = false
+	r.must(r.commit(w, 3, 2, 1))
+	w.(*writer).endpoint.taken.Store(nil)
+	if r.must(w.(sink.Poster).Probe(t.Context())); len(r.taken) != 2 || r.taken[1] != r.taken[0] {
+		t.Errorf("the endpoint has %v", r.taken)
 	}
 }

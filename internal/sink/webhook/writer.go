@@ -1,9 +1,7 @@
 package webhook
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"strconv"
 
@@ -18,7 +16,8 @@ type writer struct {
 	session  sink.Session
 	outbox   outbox
 	last     commit
-	released bool // Whether it may post.
+	released bool  // Whether it may post.
+	before   *bool // The next commit.Before.
 
 	// These are of the next commit.
 	staged []batch
@@ -88,14 +87,15 @@ func (w *writer) stage(ctx context.Context) error {
 func (w *writer) Flush(context.Context) error { return nil }
 
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
-	next := commit{Number: w.last.Number + 1, Idle: w.last.Idle, Stream: w.last.Stream, Progress: p, Passed: w.last.Passed, Before: w.cfg.Before}
-	numbered := w.last.Events
-	if next.Stream == "" || p.Renumbered != w.last.Progress.Renumbered { // Such a commit has no events.
-		if err := w.deliver(ctx); err != nil { // Only in their own stream can the endpoint tell whether it has had these.
+	next := w.last.successor()
+	// A stream that has yet to be reserved can follow anything, so no two copies may have the same.
+	if next.Stream == "" || next.After == "" || p.Renumbered != w.last.Progress.Renumbered { // Such a commit has no events.
+		if err := w.endStream(ctx); err != nil {
 			return err
 		}
-		next.Stream, numbered = w.session.Slot()+"-"+rand.Text(), 0
+		next = next.inNewStream(w.session.Slot())
 	}
+	next.Progress, next.Before = p, w.before
 	sum, was := w.sum.Plus(client.Sum{Count: w.last.Count, Digest: w.last.Digest}), w.last.Progress
 	if !was.Loading {
 		next.Passed = was.Checkpoint
@@ -111,58 +111,21 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.stage(ctx); err != nil {
 		return err
 	}
-	next.Events, next.Batches, next.Count, next.Digest = numbered+w.events, w.staged, sum.Count, sum.Digest
-	if w.events == 0 && next.Number > 1 {
-		next.Idle++
+	if next.Count, next.Digest = sum.Count, sum.Digest; w.events > 0 {
+		next = next.withEvents(w.staged, w.events)
 	}
-	if !w.released && next.Stream == w.last.Stream {
-		next.Batches = w.last.Batches
-	}
-	if err := w.outbox.decide(ctx, next); err != nil {
-		return fmt.Errorf("commit to the outbox: %w", err)
-	}
-	w.last, w.staged, w.events, w.sum = next, nil, 0, client.Sum{}
-	if !w.released {
-		return nil
+	w.staged, w.events, w.sum = nil, 0, client.Sum{}
+	if err := w.store(ctx, next); err != nil || !w.released {
+		return err
 	}
 	return w.Release(ctx)
 }
 
-// Release implements sink.Poster.
-func (w *writer) Release(ctx context.Context) error {
-	w.released = true
-	if w.session.Announce != nil {
-		if err := w.session.Announce(ctx, w.last.length()); err != nil {
-			return err
-		}
-		w.session.Committed()
+func (w *writer) store(ctx context.Context, next commit) error {
+	if err := w.outbox.decide(ctx, next); err != nil {
+		return fmt.Errorf("commit to the outbox: %w", err)
 	}
-	if err := w.deliver(ctx); err != nil {
-		return err
-	}
-	w.endpoint.forgetOldLimit()
-	return w.outbox.prune(ctx, w.last)
-}
-
-// deliver posts the last commit's batches, one after another.
-func (w *writer) deliver(ctx context.Context) error {
-	for i, b := range w.last.Batches {
-		last := mark{w.last.Stream, w.last.Events}
-		if i+1 < len(w.last.Batches) {
-			last.event = w.last.Batches[i+1].First - 1
-		}
-		if w.endpoint.has(last) {
-			continue
-		}
-		lines, err := w.outbox.read(ctx, b)
-		if err != nil {
-			return err
-		}
-		events := bytes.Split(bytes.TrimSuffix(lines, []byte("\n")), []byte("\n"))
-		if err := w.endpoint.send(ctx, mark{w.last.Stream, b.First}, events); err != nil {
-			return err
-		}
-	}
+	w.last = next
 	return nil
 }
 
