@@ -3,5 +3,5 @@
 SELECT entry.carrier, sum(entry.amount)
 FROM invoices_in_period(:'end') c,
 LATERAL (VALUES (c.carrier, c.amount), (c.before_carrier, -c.before_amount)) entry (carrier, amount)
-WHERE entry.amount IS NOT NULL AND billing_lost_nothing(:'end')
+WHERE entry.amount IS NOT NULL
 GROUP BY entry.carrier ORDER BY entry.carrier;

@@ -17,7 +17,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
@@ -52,16 +51,25 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		run(t, "halves", wide, "--partition=1/2", "--resend=halves").exits(0, "")
 		run(t, "halves", wide, "--partition=0/2", "--resend=halves").exits(0, "")
 	})
-	t.Run("a column is corrected before its first record", func(t *testing.T) {
-		l.commit(t, "fees/1", `{"amount":12.5055}`)
-		run(t, "fees", "bigint").exits(1, "fees/1")
-		run(t, "fees", narrow).exits(1, "DELETE /subjects/fees-value ")
+	t.Run("a topic is loaded again with another type", func(t *testing.T) {
+		l.commit(t, "fees/1", `{"amount":12}`)
+		run(t, "fees", "bigint").exits(0, "")
+		deleteAvroTopics(t, k, "fees")
+		run(t, "fees", narrow, "--resend=fees").exits(1, "DELETE /subjects/fees-value ")
 		remove(t, "/subjects/fees-value")
-		run(t, "fees", narrow).exits(1, "fees/1")
-		run(t, "fees", wide).exits(1, "fees/1")
-		run(t, "fees", narrow, "--dead-letter").exits(1, "DELETE /subjects/fees-value/versions/2 ")
+		for _, amount := range []string{narrow, wide} {
+			run(t, "fees", amount, "--resend=fees").exits(0, "")
+			deleteAvroTopics(t, k, "fees")
+		}
+		run(t, "fees", narrow, "--resend=fees").exits(1, "DELETE /subjects/fees-value/versions/2 ")
 		remove(t, "/subjects/fees-value/versions/2")
-		run(t, "fees", narrow, "--dead-letter").exits(0, "")
+		run(t, "fees", narrow, "--resend=fees").exits(0, "")
+	})
+	t.Run("an empty table has a schema for its readers", func(t *testing.T) {
+		run(t, "tolls", narrow).exits(0, "")
+		if subjects := get(t, registry+"/subjects"); !strings.Contains(subjects, "tolls-value") {
+			t.Errorf("the registry has %s", subjects)
+		}
 	})
 	t.Run("the registry is lost", func(t *testing.T) {
 		l.commit(t, "bills/1", `{"amount":100}`)
@@ -87,17 +95,18 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 
 func TestAnAvroTypeCanBeCorrectedBeforeItsFirstRecord(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A schema registry can refuse a type that is corrected before an Avro topic's first record", "has committed no record") {
-		return
-	}
 	registry, k, l := outside.StartRegistry(t), outside.StartKafka(t), startLab(t)
 	run := func(amount string) process {
 		return l.catchUp(t, "kafka", "--name=fees", "--brokers", k.Addr, "--format=avro", "--schema-registry", registry,
 			"--tables", tablesFile(t, fmt.Sprintf(`tables: {fees: {prefix: fee/, columns: {amount: %q}}}`, amount)))
 	}
-	l.commit(t, "fee/1", `{"amount":12.5}`)
+	l.commit(t, "fee/0", `{"amount":12}`, "fee/1", `{"amount":12.5}`)
 	run("bigint").exits(1, "fee/1")
 	run("decimal(21,2)").exits(0, "")
+	records := consume(t, k, "fees")
+	if len(records) != 2 || !strings.Contains(get(t, fmt.Sprint(registry, "/schemas/ids/", records[0].Value[4])), "decimal") {
+		t.Errorf("the topic has %v", records)
+	}
 }
 
 func deleteAvroTopics(t *testing.T, k *outside.Kafka, topic string) {
@@ -117,9 +126,6 @@ func deleteAvroTopics(t *testing.T, k *outside.Kafka, topic string) {
 
 func TestARunningAvroSinkNoticesThatItsRegistryIsLost(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A lost schema registry is noticed only when the Avro sink connects", "under an id that the registry has lost") {
-		return
-	}
 	var registry atomic.Value
 	registry.Store(outside.StartRegistry(t))
 	address := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {

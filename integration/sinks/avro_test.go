@@ -3,6 +3,7 @@
 package sinks
 
 import (
+	"encoding/json"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
@@ -71,13 +72,18 @@ func TestAvroRidesOutItsRegistryAndSaysWhyALoginFails(t *testing.T) {
 	t.Parallel()
 	k, l := outside.StartKafka(t), startLab(t)
 	var calls atomic.Int32
+	var schema atomic.Value
 	registry := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, password, _ := r.BasicAuth(); password != "SECRET@1" {
 			w.WriteHeader(http.StatusUnauthorized)
 		} else if calls.Add(1) < 3 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
-			_, _ = w.Write([]byte(`{"id":7}`))
+			var posted struct{ Schema string }
+			if json.NewDecoder(r.Body).Decode(&posted) == nil {
+				schema.Store(posted.Schema)
+			}
+			_ = json.NewEncoder(w).Encode(map[string]any{"id": 7, "schema": schema.Load()})
 		}
 	}))
 	defer registry.Close()

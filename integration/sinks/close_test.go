@@ -5,6 +5,7 @@ package sinks
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -13,10 +14,10 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/postgres"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -216,10 +217,16 @@ func TestTheDocumentedBillFailsForAPeriodWithAnAcceptedLoss(t *testing.T) {
 	for _, ids := range [][]int{{1, 2}, nil} {
 		l.amend(ids...)
 		must(t, l.close())
-		if err := bill(query); !strings.Contains(fmt.Sprint(err), "accepted loss flood") {
-			t.Errorf("the bill of %d changes gave %v", len(ids), err)
+		must(t, bill(`SET rangefeed.accept_loss = 'fire, floo'`))
+		err := bill(query)
+		for _, err := range []error{err, bill(`SELECT FROM invoices_as_of(:'end')`)} {
+			if !strings.Contains(fmt.Sprint(err), "accepted loss flood") {
+				t.Fatalf("a period of %d changes gave %v", len(ids), err)
+			}
 		}
-		must(t, bill(strings.Replace(query, "AND billing_lost_nothing(:'end')", "", 1)))
+		refusal, _ := errors.AsType[*pgconn.PgError](err)
+		_, advice, _ := strings.Cut(strings.TrimSuffix(refusal.Hint, "."), "first run ")
+		must(t, bill(advice), bill(query), bill(`SELECT FROM invoices_as_of(:'end')`), bill(`RESET rangefeed.accept_loss`))
 	}
 	l.losses = nil
 	l.amend(3)
@@ -246,9 +253,6 @@ func BenchmarkClose(b *testing.B) {
 
 func TestAnyBillFailsForAPeriodWithAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A bill that does not call `billing_lost_nothing` does not show an accepted loss", "as if it were whole") {
-		return
-	}
 	url := outside.StartPostgres(t).URL
 	l := loadLedger(t, url, "billing", 10)
 	l.losses = []client.Loss{{ID: "flood", From: 1, Until: 2, Cause: "a restore"}}

@@ -3,6 +3,7 @@
 package sinks
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,23 +11,27 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
 // A slip is a mistake on a second copy's command line. Its flag takes the place of any with the same name.
 type slip struct{ flag, refusal string }
 
+func loadsWith(t *testing.T, columns string) string {
+	return "--tables=" + tablesFile(t, `tables: {loads: {prefix: load/, columns: {`+columns+`}}}`)
+}
+
 // outlasts requires that a sink named "sound" goes on after each slip.
 func (l lab) outlasts(t *testing.T, args []string, slips ...slip) {
-	file := func(columns string) string {
-		return "--tables=" + tablesFile(t, `tables: {loads: {prefix: load/, columns: {`+columns+`}}}`)
-	}
-	args = append(args, "--name=sound", file("miles: bigint"))
+	args = append(args, "--name=sound", loadsWith(t, `miles: "decimal(9,2)"`))
 	l.commit(t, "load/0", `{"miles":0}`)
 	sound := l.start(t, args...)
 	sound.says("copying")
-	slips = append(slips, slip{file("miles: boolean"), "nothing has been changed"}, slip{"--until=1", "already past"},
-		slip{"--partition=0/2", "was loaded with"}, slip{"--resend=lodas", "no table"})
+	slips = append(slips, slip{loadsWith(t, "miles: boolean"), "nothing has been changed"}, slip{"--until=1", "already past"},
+		slip{"--partition=0/2", "load a new"}, slip{"--resend=lodas", "no table"})
 	goesOn := func(after string) {
 		l.commit(t, "load/1", fmt.Sprintf(`{"miles":%d}`, len(after)))
 		if !l.goesOn(sound, "sound", "taken over") {
@@ -60,13 +65,36 @@ func TestALedgerOutlastsACopyWithWrongSettings(t *testing.T) {
 	url := outside.StartPostgres(t).URL
 	_, err := connect(t, url).Exec(t.Context(), `CREATE ROLE clerk LOGIN; ALTER DEFAULT PRIVILEGES GRANT SELECT, INSERT, UPDATE ON TABLES TO clerk`)
 	must(t, err)
-	startLab(t).outlasts(t, []string{"postgres", "--url=" + url, "--history=true"},
+	l, args := startLab(t), []string{"postgres", "--url=" + url, "--history=true"}
+	l.catchUp(t, append(args, "--name=sound", loadsWith(t, `miles: "decimal(9,2)"`))...).exits(0, "")
+	_, err = connect(t, url).Exec(t.Context(), `CREATE VIEW distances AS SELECT miles FROM loads`)
+	must(t, err)
+	l.outlasts(t, args, slip{loadsWith(t, `miles: "decimal(12,2)"`), "drop the view"},
 		slip{"--history=false", "was loaded with"}, slip{"--period=1m", "was loaded with"},
 		slip{"--url=" + strings.Replace(url, "//postgres@", "//clerk@", 1), "DELETE"})
 }
 
 func TestAKafkaSinkOutlastsACopyWithWrongSettings(t *testing.T) {
 	t.Parallel()
-	startLab(t).outlasts(t, []string{"kafka", "--brokers=" + outside.StartKafka(t).Addr},
-		slip{"--format=debezium", "was loaded with"}, slip{"--transaction-timeout=24h", "INVALID_TRANSACTION_TIMEOUT"})
+	k, l := outside.StartKafkaWithACLs(t), startLab(t)
+	args := []string{"kafka", "--brokers=" + k.Addr}
+	l.outlasts(t, args, slip{"--debezium=true", "was loaded with"}, slip{"--transaction-timeout=24h", "INVALID_TRANSACTION_TIMEOUT"})
+
+	args = append(args, "--topic=guarded")
+	l.catchUp(t, args...).exits(0, "")
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+	must(t, err)
+	defer c.Close()
+	admin, rights := kadm.NewClient(c), kadm.NewACLs().Topics("guarded").ResourcePatternType(kadm.ACLPatternLiteral).
+		Allow("User:ANONYMOUS").AllowHosts("*").Operations(kadm.OpRead, kadm.OpDescribeConfigs)
+	_, err = admin.CreateACLs(t.Context(), rights)
+	must(t, err)
+	eventually(t, func() error {
+		found, err := admin.DescribeACLs(t.Context(), rights)
+		if slices.ContainsFunc(found, func(r kadm.DescribeACLsResult) bool { return len(r.Described) == 0 }) {
+			return errors.New("the broker lacks a rule")
+		}
+		return err
+	})
+	l.catchUp(t, args...).exits(1, "the right Write on topic guarded")
 }

@@ -150,7 +150,7 @@ func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, ackno
 	}
 	first := !r.owner.claimed
 	if first {
-		if err := cmp.Or(r.partitions.checkSnapshots(p), r.checkOrders(p)); err != nil {
+		if err := cmp.Or(r.partitions.checkSnapshots(p), r.checkOrders(p), r.loads.checkOrdered(w, p)); err != nil {
 			return p, Fatal(err)
 		}
 	}

@@ -41,6 +41,15 @@ func (ld *loads) begin(p Progress) Progress {
 	return p
 }
 
+// checkOrdered refuses before a takeover the loads that adoptSchema would refuse after it. One that is under way may have to be given up first.
+func (ld *loads) checkOrdered(w Writer, p Progress) error {
+	if p.Loading {
+		return nil
+	}
+	_, fills := w.(Backfiller)
+	return ld.checkResendable(p, fills)
+}
+
 // adoptSchema stores this instance's tables file as the sink's, with the loads that it calls for. A Backfiller first
 // gives the rows that it already has the file's new columns.
 func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit commitFunc) (_ Progress, err error) {

@@ -19,6 +19,10 @@ type avroFormat struct {
 	schemas []usedSchema        // Each table's.
 	sent    map[*topic]bool     // Whether a topic has been given a record of that schema.
 	checked map[usedSchema]bool // Those that have passed checkSchemas on this connection.
+
+	unconfirmed []bool        // Whether each table has had a record since stillHasSchemas.
+	held        []*kgo.Record // Those that wait for their schema's id.
+	heldBytes   int
 }
 
 // appendKey gives the store's own key. One in Avro would contain its schema's id, and so move to another partition if the registry were replaced.
@@ -33,9 +37,13 @@ func (f *avroFormat) owns(r *kgo.Record) bool {
 
 // send adds no tombstone to a delete. Compaction would keep that in place of the envelope.
 func (f *avroFormat) send(t *topic, r *kgo.Record, c entry, produce func(*kgo.Record)) {
-	f.sent[t] = true
+	f.sent[t], f.unconfirmed[t.table.Position] = true, true
 	f.count(t, c, produce)
-	produce(r)
+	if f.schemas[t.table.Position].registered() {
+		produce(r)
+	} else {
+		f.held, f.heldBytes = append(f.held, r), f.heldBytes+len(r.Key)+len(r.Value)
+	}
 }
 
 const (

@@ -26,6 +26,9 @@ var remedies = map[*kerr.Error]string{
 	kerr.IllegalSaslState:                   "; check that the listener in --brokers takes a login",
 	kerr.UnsupportedCompressionType:         "; choose another --compression",
 	kerr.UnsupportedForMessageFormat:        "; transactions need a message.format.version of at least 0.11",
+	kerr.UnsupportedVersion:                 "; the sink needs brokers that have transactions",
+	kerr.InvalidRequiredAcks:                "; the brokers must let a producer wait for all replicas",
+	kerr.PrincipalDeserializationFailure:    "; check the brokers' principal.builder.class, or create the topics yourself",
 	kerr.InvalidRecord:                      "; turn off the brokers' validation of that topic's records",
 }
 

@@ -110,7 +110,7 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 }
 
 func (d *Destination) newWriter(s sink.Session) *writer {
-	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}, ownProducers: map[int64]bool{}, maxProgressBytes: smallBatchBytes}
+	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}, ownProducers: map[int64]bool{}, maxProgressBytes: smallBatchBytes, maxRequestBytes: defaultRequestBytes}
 	if d.cfg.Registry != nil {
 		w.format = &avroFormat{debeziumFormat: newDebeziumFormat(d.tables, w.cfg.Name, false, s), sent: map[*topic]bool{}, checked: map[usedSchema]bool{}}
 	} else if d.cfg.Debezium {
@@ -176,6 +176,11 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	if err := createTopics(ctx, admin, w.readersTopics()); err != nil {
 		return stored, err
 	}
+	brokers, err := admin.BrokerMetadata(ctx)
+	if err != nil {
+		return stored, err
+	}
+	w.cluster, w.maxRequestBytes = brokers.Cluster, requestLimit(ctx, admin, brokers.Brokers)
 	if err := w.describeTopics(ctx, admin); err != nil {
 		return stored, err
 	}
@@ -186,14 +191,12 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	if err == nil {
 		err = w.checkDurability(ctx, admin, owners...)
 	}
+	if err == nil && !w.session.Returning {
+		err = w.checkWritable(ctx, admin)
+	}
 	if err != nil {
 		return stored, err
 	}
-	brokers, err := admin.BrokerMetadata(ctx)
-	if err != nil {
-		return stored, err
-	}
-	w.cluster = brokers.Cluster
 	if err := w.takeID(ctx, admin); err != nil {
 		return stored, err
 	}
@@ -247,7 +250,7 @@ func (w *writer) fence(ctx context.Context) (err error) {
 		kgo.TransactionalID(w.transactionalID()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.WithHooks(&w.disconnects),
 		kgo.ProducerBatchMaxBytesFn(func(name string) int32 { return int32(max(w.batchBytes(name), minBatchBytes)) }),
-		kgo.MaxBufferedBytes(maxBufferedBytes), kgo.MaxBufferedRecords(maxBufferedRecords))
+		kgo.BrokerMaxWriteBytes(int32(w.maxRequestBytes)), kgo.MaxBufferedBytes(maxBufferedBytes), kgo.MaxBufferedRecords(maxBufferedRecords))
 	if err != nil {
 		return err
 	}

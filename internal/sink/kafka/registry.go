@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/sr"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
@@ -18,11 +20,19 @@ import (
 // An Avro record has only the id of its schema. So each partition of the sink records the schemas of the records that it
 // commits. Nothing is written unless the registry still has all partitions' schemas, and they agree with this tables file.
 
+const (
+	maxRegistryRequests = 8
+	// registryTimeout is how long a commit, whose transaction holds up readers, waits for a silent registry.
+	registryTimeout = 30 * time.Second
+)
+
 // A usedSchema is one under which a topic has records.
 type usedSchema struct {
 	ID     int    `json:"id"`
 	Digest string `json:"digest"` // Of its rowShape.
 }
+
+func (u usedSchema) registered() bool { return u.Digest != "" }
 
 // A rowShape is what differs between the schemas of envelopes. Unlike their text, it is the same however a registry spells it.
 type rowShape struct {
@@ -161,48 +171,32 @@ func (w *writer) noteSchemas() (added bool) {
 	return added
 }
 
-// register learns the id of each table's schema, which the registry adds as a version if it is new. It is given the progress of all partitions.
-func (w *writer) register(ctx context.Context, all []progressRecord) error {
+// stillHasSchemas comes before each commit. It fails unless the registry has the schemas of the commit's records, or with all, every
+// table's. The next connection finds out whether any committed record has lost its schema.
+func (w *writer) stillHasSchemas(ctx context.Context, all bool) error {
 	f, ok := w.format.(*avroFormat)
 	if !ok {
 		return nil
 	}
-	for _, p := range all {
-		if err := w.checkSchemas(ctx, p); err != nil {
-			return err
-		}
-	}
-	f.schemas = make([]usedSchema, len(w.topics))
+	var looks errgroup.Group
+	looks.SetLimit(maxRegistryRequests)
 	for _, t := range w.topics {
-		subject, schema := t.subject(), avroSchema(t.table)
-		id, err := w.cfg.Registry.RegisterSchema(ctx, subject, sr.Schema{Schema: schema}, -1, -1)
-		if err != nil {
-			err = fmt.Errorf("register the schema of table %s under the subject %s: %w", t.table.Name, subject, err)
+		if used := f.schemas[t.table.Position]; used.registered() && (all || f.unconfirmed[t.table.Position]) {
+			looks.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, registryTimeout)
+				defer cancel()
+				found, err := w.cfg.Registry.SchemaByID(ctx, used.ID)
+				if err != nil && statusOf(err) != http.StatusNotFound {
+					return classifyRegistry(fmt.Errorf("read schema %d from the registry: %w", used.ID, err))
+				} else if shapeOf(found.Schema).digest() != used.Digest {
+					return fmt.Errorf("the registry no longer has schema %d of topic %s", used.ID, t.name)
+				}
+				return nil
+			})
 		}
-		hasRecords := func(p progressRecord) bool { return len(p.Schemas[t.id]) > 0 || p.hasUnrecordedSchemas(t) }
-		switch conflict := statusOf(err) == http.StatusConflict; {
-		case conflict && slices.ContainsFunc(all, hasRecords):
-			return sink.Fatal(fmt.Errorf("%w; undo the edit of the tables file", err))
-		case conflict: // The sink cannot know who else uses the registry, so it deletes nothing there.
-			return sink.Fatal(fmt.Errorf("%w; this sink has committed no record to topic %s, so unless that subject serves other records too, "+
-				"delete it (DELETE /subjects/%s at the registry) and start the sink again; otherwise give the column a new name, or choose another topic", err, t.name, subject))
-		case err != nil:
-			return classifyRegistry(err)
-		}
-		// A schema that is registered again keeps its old version, and many readers take the latest.
-		latest, err := w.cfg.Registry.SchemaByVersion(ctx, subject, -1)
-		if err != nil {
-			return classifyRegistry(fmt.Errorf("read the latest version of the subject %s: %w", subject, err))
-		}
-		shape := shapeOf(schema)
-		if err := shapeOf(latest.Schema.Schema).checkReadableAs(shape); err != nil {
-			return sink.Fatal(fmt.Errorf("the latest version of the subject %s has %w; if this tables file is an old one, start the sink with the newest; "+
-				"otherwise delete that version (DELETE /subjects/%[1]s/versions/%[3]d at the registry), or the subject if no record uses it", subject, err, latest.Version))
-		}
-		f.schemas[t.table.Position] = usedSchema{id, shape.digest()}
-		f.checked[f.schemas[t.table.Position]] = true
 	}
-	return nil
+	clear(f.unconfirmed)
+	return looks.Wait()
 }
 
 // statusOf returns the status with which the registry has refused a request, or 0.
@@ -215,9 +209,18 @@ func statusOf(err error) int {
 
 // classifyRegistry makes fatal the registry's refusals that need a person.
 func classifyRegistry(err error) error {
+	if errors.Is(err, http.ErrSchemeMismatch) {
+		return sink.Fatal(fmt.Errorf("%w; check --schema-registry", err))
+	}
 	status := statusOf(err)
 	if status == 0 || status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout {
 		return err
+	}
+	switch status {
+	case http.StatusRequestEntityTooLarge:
+		return sink.Fatal(fmt.Errorf("%w; raise the limit that the registry or its proxy has on the size of a request, or give the table fewer columns", err))
+	case http.StatusUnprocessableEntity:
+		return sink.Fatal(fmt.Errorf("%w; check that the registry and the subject have the mode READWRITE, and room for a schema of this size", err))
 	}
 	return sink.Fatal(fmt.Errorf("%w; check the path, user and password of --schema-registry, which answers %d", err, status))
 }

@@ -50,6 +50,9 @@ func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 		if limits[name], err = all[name].batchLimit(); err != nil {
 			return fmt.Errorf("the broker did not give the max.message.bytes of topic %s", name)
 		}
+		if room := w.maxRequestBytes - requestOverheadBytes; room < limits[name].bytes {
+			limits[name] = batchLimit{room, "room under the brokers' " + requestSetting}
+		}
 	}
 	w.maxProgressBytes = min(limits[progress].bytes, smallBatchBytes)
 	var partitions int

@@ -64,7 +64,7 @@ type writer struct {
 	format   format
 	producer *kgo.Client
 
-	maxProgressBytes int
+	maxProgressBytes, maxRequestBytes int
 	// logHidden says that the brokers do not show whether their transaction log can lose records.
 	logHidden bool
 
@@ -98,19 +98,21 @@ func (w *writer) progressTopic(partition uint32) string {
 
 // producing returns a function that sends a record in the open transaction.
 func (w *writer) producing(ctx context.Context) func(*kgo.Record) {
-	// The producer calls this for each partition's records in their order.
-	done := func(r *kgo.Record, err error) {
-		if err != nil {
-			w.failed.CompareAndSwap(nil, new(w.explain(r, err)))
-		} else if t := w.byName[r.Topic]; t != nil {
-			// A coordinator that has lost records may give out an epoch twice. A broker then takes a new batch for a repeat of an old one.
-			if t.ends[r.Partition].Swap(r.Offset+1) > r.Offset {
-				w.failed.CompareAndSwap(nil, new(fmt.Errorf("topic %s has acknowledged a record at an offset that was taken", t.name)))
-			}
-			t.receipts.acknowledged(r)
-		}
-	}
+	done := w.acknowledged
 	return func(r *kgo.Record) { w.producer.Produce(ctx, r, done) }
+}
+
+// acknowledged is called by the producer, for each partition's records in their order.
+func (w *writer) acknowledged(r *kgo.Record, err error) {
+	if err != nil {
+		w.failed.CompareAndSwap(nil, new(w.explain(r, err)))
+	} else if t := w.byName[r.Topic]; t != nil {
+		// A coordinator that has lost records may give out an epoch twice. A broker then takes a new batch for a repeat of an old one.
+		if t.ends[r.Partition].Swap(r.Offset+1) > r.Offset {
+			w.failed.CompareAndSwap(nil, new(fmt.Errorf("topic %s has acknowledged a record at an offset that was taken", t.name)))
+		}
+		t.receipts.acknowledged(r)
+	}
 }
 
 // explain names the topic of a record that has failed. If a batch was too large, the topic's limit has
@@ -159,6 +161,9 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		if !c.Row && !w.replays(c) {
 			w.topicOf(c.Key).lacks.Refused++
 		}
+	}
+	if w.holdsTooMuch() {
+		return w.registerLate(ctx, w.stored, produce)
 	}
 	return nil
 }
@@ -266,12 +271,16 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			return classify(err)
 		}
 	}
-	if time.Since(w.durabilityChecked) >= durabilityInterval {
+	surveys := time.Since(w.durabilityChecked) >= durabilityInterval
+	if surveys {
 		if err := w.checkDurability(ctx, kadm.NewClient(w.producer)); err != nil {
 			return classify(err)
 		}
 	}
 	produce := w.producing(ctx)
+	if err := w.registerLate(ctx, p, produce); err != nil {
+		return err
+	}
 	w.format.endTransaction(produce)
 	if w.cfg.Debezium { // Its checkpoints name offsets, which only the broker's answers give.
 		if err := w.awaitAcks(ctx); err != nil {
@@ -300,6 +309,9 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	// The progress names offsets too. And since it comes last, a transaction that has it is whole.
 	if err := w.awaitAcks(ctx); err != nil {
+		return err
+	}
+	if err := w.stillHasSchemas(ctx, surveys); err != nil {
 		return err
 	}
 	lengths, err := w.measureTopics(ctx)

@@ -21,19 +21,17 @@ const lossesTable = `
 		PRIMARY KEY (period_end, loss)
 	);`
 
-// checkLostNothing is the body of a function for a bill's query. It takes a period's end, and fails if that period may lack commits.
-const checkLostNothing = `DECLARE
-	causes text;
-BEGIN
-	IF to_regclass({losses name}) IS NOT NULL THEN
-		SELECT string_agg(loss || ' (' || cause || ')', ', ' ORDER BY loss) INTO causes FROM {losses} WHERE period_end = $1;
-	END IF;
-	IF causes IS NOT NULL THEN
-		RAISE EXCEPTION 'the period that ends at % may lack commits, because of the accepted loss %', $1, causes
-			USING HINT = 'To bill what it has all the same, leave this check out of the query.';
-	END IF;
-	RETURN true;
-END`
+// checkLossesSQL is the part of checkClosed that fails if the period may lack commits. The operator's --accept-loss only lets
+// periods close. Whoever asks for one must accept each of its losses too, by an id that no later loss can have.
+const checkLossesSQL = `IF to_regclass({losses name}) IS NOT NULL THEN
+		SELECT string_agg(loss || ' (' || cause || ')', ', ' ORDER BY loss) AS causes, string_agg(loss, ',' ORDER BY loss) AS ids,
+			bool_and(loss = ANY(regexp_split_to_array(coalesce(current_setting('rangefeed.accept_loss', true), ''), '[, ]+'))) AS accepted
+		INTO lost FROM {losses} WHERE period_end = $1;
+		IF NOT lost.accepted THEN
+			RAISE EXCEPTION 'the period that ends at % may lack commits, because of the accepted loss %', $1, lost.causes
+				USING HINT = format('To have its answers all the same, first run SET rangefeed.accept_loss = %L.', lost.ids);
+		END IF;
+	END IF;`
 
 // recordLosses marks the period that begins at d.open with the accepted losses that a part of it overlaps.
 // It comes before that part's audit is stored, so the marks are there by the time that the period closes.

@@ -42,11 +42,11 @@ func (r relation) widest() int {
 	return total
 }
 
-// checkWidths refuses a new table, or a new column, if the history could then not hold every change. A load would not
-// show that, since only an update has each column twice.
+// checkWidths refuses a new table, or a new or wider column, if the history could then not hold every change. A load
+// would not show that, since only an update has each column twice.
 func (w *writer) checkWidths() error {
 	for _, r := range w.d.relations() {
-		if bytes := r.widest(); r.isHistory() && bytes > maxRowBytes && w.gainsColumns(r.of) {
+		if bytes := r.widest(); r.isHistory() && bytes > maxRowBytes && (w.gainsColumns(r.of) || w.asKnown(r).widest() <= maxRowBytes) {
 			return sink.Fatal(fmt.Errorf("a change in %s has each column twice, and can take %d bytes where PostgreSQL has room for %d; nothing has been changed: "+
 				"take columns of the table %s out of the file, and read their fields from value; 150 columns always fit", r.name, bytes, maxRowBytes, r.of.Name))
 		}
@@ -56,4 +56,17 @@ func (w *writer) checkWidths() error {
 
 func (w *writer) gainsColumns(t *table) bool {
 	return slices.ContainsFunc(t.Columns, func(c tables.Column) bool { return w.known().Columns[t.Name+"."+c.Name] == "" })
+}
+
+// asKnown gives r's columns the types that they have so far. A history that is too wide already may need a wider one to go on.
+func (w *writer) asKnown(r relation) relation {
+	r.columns = slices.Clone(r.columns)
+	for i, c := range r.columns {
+		if c.typed != nil {
+			was := *c.typed
+			was.Type, _ = w.known().Columns.TypeOf(r.of.Name, was.Name)
+			r.columns[i].typed = &was
+		}
+	}
+	return r
 }

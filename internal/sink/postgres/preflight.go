@@ -1,0 +1,91 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// preflight finds, without writing, what would stop this copy once it had taken over from one that runs.
+func (w *writer) preflight(ctx context.Context) error {
+	if w.session.Returning || w.stored.Version == 0 {
+		return nil
+	}
+	if err := w.checkWidths(); err != nil {
+		return err
+	}
+	for _, r := range w.d.relations() {
+		if w.known().Tables[r.of.Name] == "" {
+			continue
+		}
+		if err := w.checkRights(ctx, r); err != nil {
+			return err
+		}
+		if err := w.checkAlterable(ctx, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) checkRights(ctx context.Context, r relation) error {
+	needed := []string{"SELECT", "INSERT", "UPDATE", "DELETE"}
+	if r.isHistory() {
+		needed = needed[:2]
+	}
+	var lacking string
+	err := w.conn.QueryRow(ctx, `SELECT coalesce(string_agg(p, ', '), '') FROM unnest($2::text[]) p
+		WHERE NOT CASE p WHEN 'DELETE' THEN has_table_privilege($1::text, p) ELSE has_any_column_privilege($1::text, p) END`, r.String(), needed).Scan(&lacking)
+	if err == nil && lacking != "" {
+		return sink.Fatal(fmt.Errorf("permission denied for table %s; nothing has been changed: check the user in --url, or grant it %s there", r.name, lacking))
+	}
+	return err
+}
+
+// checkAlterable refuses an edit of r's columns that the migration could not make, whatever the rows hold.
+func (w *writer) checkAlterable(ctx context.Context, r relation) error {
+	if w.d.isCurrent(w.partitions) {
+		return nil
+	}
+	altered, err := readColumns(ctx, w.conn, r.name)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(altered, func(_ string, c actualColumn) bool { return !w.hasWritten(r.of, c) })
+	adds := false
+	for _, c := range r.columns {
+		if c.typed == nil {
+			continue
+		}
+		have, exists := altered[c.name]
+		alteration, _, err := w.planColumn(r, c, have, exists)
+		if err != nil {
+			return err
+		}
+		if adds = adds || !exists; alteration == "" {
+			delete(altered, c.name)
+		}
+	}
+	if !adds && len(altered) == 0 {
+		return nil
+	}
+	var owns bool
+	var views string
+	err = w.conn.QueryRow(ctx, `SELECT pg_has_role(relowner, 'USAGE'), coalesce((
+			SELECT string_agg(DISTINCT ev_class::regclass::text, ', ') FROM pg_depend d
+			JOIN pg_rewrite v ON classid = 'pg_rewrite'::regclass AND v.oid = objid JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+			WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND attname = ANY($2::text[])), '')
+		FROM pg_class c WHERE oid = $1::text::regclass`, r.String(), slices.Collect(maps.Keys(altered))).Scan(&owns, &views)
+	switch {
+	case err != nil:
+		return err
+	case !owns:
+		return sink.Fatal(fmt.Errorf("to change its columns, the user in --url must be owner of table %s; nothing has been changed", r.name))
+	case views != "":
+		return sink.Fatal(fmt.Errorf("a column of %s is to change, and the view %s depends on it; %s", r.name, views, viewRemedy))
+	}
+	return nil
+}
