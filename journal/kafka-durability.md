@@ -27,7 +27,7 @@ and `FindCoordinator` shows only leaders. So we went through what a loss in that
 |---|---|---|
 | That a transaction has begun | Its last state was the commit before, so the sink committed the half that hung, and then stopped | The topics decide. The half is aborted and sent again |
 | A decision, after some of the markers | The sink took "Ongoing" for another copy's transaction, and counted its commit as whole. With `--until` it exited with 0 | The commit fails. The next connection finds the abort, and stops |
-| An epoch that it gave out | A broker could take a new batch for a repeat, and acknowledge it without writing it | An acknowledgement at an offset that was taken fails the commit. This has no test |
+| An epoch that it gave out | A broker could take a new batch for a repeat, and acknowledge it without writing it | An acknowledgement at an offset that was taken fails the commit. `TestAnAcknowledgementAtATakenOffsetFailsTheCommit` gives the writer such answers, and no real broker has been made to |
 
 **Test.** `TestKafkaSinkDoesNotTrustTheTransactionLog`.
 

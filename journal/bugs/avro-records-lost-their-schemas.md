@@ -15,10 +15,10 @@ The sink also refuses to write if the subject's latest version has another scale
 **What was rejected.** For the third case, the sink could delete the unused version. But another cluster's topic may have records under the same subject and id, and some registries delete for good.
 So the error says that this sink has no records there, and names the request that deletes the subject. Registering only at the first record would help only if the very first row did not fit.
 
-**Limits.** Ids that an earlier release used are not known, so [only their subject is checked](an-upgrade-accepted-a-lost-registry.md). A registry that is lost under a running sink is noticed at the next connection.
+**Limits.** Ids that an earlier release used are not known, so [only their subject is checked](an-upgrade-accepted-a-lost-registry.md).
 
 **A wrong guess.** A column cannot collide with `key_bytes` or `value_bytes`, since the tables file reserves those names.
 
 **Test.** `TestAnAvroTopicsRecordsAllStayReadable`, which follows each error's advice.
 
-**Still open.** `TestARunningAvroSinkNoticesThatItsRegistryIsLost` shows a running sink commit a record under a lost id.
+**Later.** A running sink [notices a lost registry](a-running-avro-sink-missed-a-lost-registry.md), and [the third case](an-unused-avro-schema-blocked-its-correction.md) has a fix.

@@ -6,8 +6,11 @@
 
 **Cause.** Only `billing_period_losses` recorded the loss, and the query did not read it.
 
-**Fix.** The query calls `billing_lost_nothing`, which fails for such a period. Making `invoices_in_period` fail was rejected, because answers that closed periods have given would turn into errors.
+**A first fix** gave the guide's query a call of `billing_lost_nothing`, so that no answer of a closed period would turn into an error. Every program that had the earlier query stayed wrong.
 
-**Tests.** `TestTheDocumentedBillFailsForAPeriodWithAnAcceptedLoss`.
+**Fix.** The guard of `_in_period` and `_as_of` fails for such a period, unless the setting `rangefeed.accept_loss` lists each of its losses. States fail too, since the guide calls their difference the bill. Periods close as before, and that function is gone.
+An acceptance is a setting, and no row, so that a reader needs no right to write, and one program's decision does not hide the loss from another.
 
-**Still open.** A query without that call still shows no loss, as `TestAnyBillFailsForAPeriodWithAnAcceptedLoss` shows.
+**Cost.** A query over many periods fails if one of them has a loss, even one that closed before the upgrade, until it accepts that loss.
+
+**Tests.** `TestTheDocumentedBillFailsForAPeriodWithAnAcceptedLoss`, which follows the error's hint, and `TestAnyBillFailsForAPeriodWithAnAcceptedLoss`.
