@@ -52,18 +52,23 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		run(t, "halves", wide, "--partition=0/2", "--resend=halves").exits(0, "")
 	})
 	t.Run("a topic is loaded again with another type", func(t *testing.T) {
-		l.commit(t, "fees/1", `{"amount":12}`)
-		run(t, "fees", "bigint").exits(0, "")
-		deleteAvroTopics(t, k, "fees")
-		run(t, "fees", narrow, "--resend=fees").exits(1, "DELETE /subjects/fees-value ")
-		remove(t, "/subjects/fees-value")
-		for _, amount := range []string{narrow, wide} {
-			run(t, "fees", amount, "--resend=fees").exits(0, "")
-			deleteAvroTopics(t, k, "fees")
+		// Each sink has a name of its own, and is done with the topic before the next.
+		load := func(name, amount string) process {
+			return l.catchUp(t, "kafka", "--name", name, "--brokers", k.Addr, "--format=avro", "--schema-registry", registry,
+				"--tables", tablesFile(t, fmt.Sprintf(`tables: {fees: {prefix: fees/, columns: {amount: %q}}}`, amount)))
 		}
-		run(t, "fees", narrow, "--resend=fees").exits(1, "DELETE /subjects/fees-value/versions/2 ")
+		l.commit(t, "fees/1", `{"amount":12}`)
+		load("first", "bigint").exits(0, "")
+		deleteAvroTopics(t, k, "fees")
+		load("second", narrow).exits(1, "DELETE /subjects/fees-value ")
+		remove(t, "/subjects/fees-value")
+		load("second", narrow).exits(0, "")
+		deleteAvroTopics(t, k, "fees")
+		load("third", wide).exits(0, "")
+		deleteAvroTopics(t, k, "fees")
+		load("fourth", narrow).exits(1, "DELETE /subjects/fees-value/versions/2 ")
 		remove(t, "/subjects/fees-value/versions/2")
-		run(t, "fees", narrow, "--resend=fees").exits(0, "")
+		load("fourth", narrow).exits(0, "")
 	})
 	t.Run("an empty table has a schema for its readers", func(t *testing.T) {
 		run(t, "tolls", narrow).exits(0, "")
