@@ -113,11 +113,11 @@ func (cfg Config) KeysOf(wanted func(table string) bool) client.Keys {
 	return keys
 }
 
-// A job is what one run of a sink has been asked to do. It does not change once the run owns its destination, so all parts of the sink share it.
+// A job is what one run of a sink has been asked to do. It does not change once the run has stored its tables file, so all parts of the sink share it.
 type job struct {
 	cfg      Config // Its Keys are those of all tables.
 	needs    Needs
-	schema   Schema // That of needs, with what cfg drops.
+	schema   Schema // That of needs, with what cfg drops and the rules that it corrects.
 	settings string // As in Progress.
 }
 

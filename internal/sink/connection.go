@@ -191,6 +191,9 @@ func (r *runner) prepareTables(ctx context.Context, w Writer, p Progress) (_ Pro
 	if p, err = r.loads.adoptSchema(ctx, w, p, r.commit); err != nil {
 		return p, err
 	}
+	if p, err = r.spelling.storeProofs(ctx, w, p, r.commit); err != nil {
+		return p, err
+	}
 	return p, r.early.restoreTombstones(ctx, w, p)
 }
 

@@ -47,6 +47,9 @@ func (s *partitions) checkSibling(partition uint32, theirs Progress) error {
 	if err := cmp.Or(s.checkSettings(theirs, mayCorrect), s.checkLeftBehind(partition, theirs)); err != nil {
 		return err
 	}
+	if replaced := s.schema.corrects(theirs.Schema); len(replaced) > 0 && !s.loads.adopted { // This partition may never have had those rules itself.
+		s.schema.Corrected = slices.Concat(except(s.schema.Corrected, replaced), replaced)
+	}
 	if _, err := openHistory(s.needs.Tables.Secret, theirs.History); err != nil { // Partitions check each other's positions and sums.
 		return err
 	}
@@ -76,6 +79,10 @@ func (s *partitions) checkSettings(stored Progress, mayCorrect bool) error {
 	}
 	stored.Tables = maps.Clone(stored.Tables)
 	for _, table := range stored.Unproved { // It has sent no value, so its rules can still be corrected.
+		if slices.Contains(stored.Corrected, s.schema.Tables[table]) && !slices.Contains(s.cfg.Resend, table) {
+			return Fatal(fmt.Errorf("the table %s has been corrected from [%s] to [%s]; %s; to go back, start each partition once with --resend %[1]s",
+				table, s.schema.Tables[table], stored.Tables[table], olderFile))
+		}
 		if mayCorrect && s.schema.has(table) && tables.DifferOnlyInRules(stored.Tables[table], s.schema.Tables[table]) {
 			stored.Tables[table] = s.schema.Tables[table]
 		}

@@ -24,6 +24,8 @@ type Schema struct {
 	// were still blank or loading. Their names are never used again, so that no
 	// query can find another meaning, or stale rows, under an old name.
 	Dropped []string `json:"dropped"`
+	// Corrected has the entries that Tables had before their rules were corrected. A file with one of those is an old one.
+	Corrected []string `json:"corrected,omitempty"`
 	// Fingerprint is the secret's, if a table has ever withheld anything. It is stored before anything is sealed with that secret.
 	Fingerprint string `json:"secret_fingerprint,omitempty"`
 }
@@ -48,8 +50,20 @@ func (s Schema) Equal(other Schema) bool {
 // After returns s as it is stored in the place of an earlier schema.
 func (s Schema) After(stored Schema) Schema {
 	s.Dropped = slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored.Dropped, s.Dropped))))
+	s.Corrected = slices.Concat(stored.Corrected, s.Corrected, s.corrects(stored))
+	s.Corrected = except(slices.Compact(slices.Sorted(slices.Values(s.Corrected))), slices.Collect(maps.Values(s.Tables)))
 	s.Fingerprint = cmp.Or(s.Fingerprint, stored.Fingerprint) // What a dropped table has had sealed outlasts it.
 	return s
+}
+
+// corrects returns those of another schema's tables to which s gives other rules.
+func (s Schema) corrects(other Schema) (replaced []string) {
+	for table, was := range other.Tables {
+		if is := s.Tables[table]; is != "" && is != was && tables.DifferOnlyInRules(was, is) {
+			replaced = append(replaced, was)
+		}
+	}
+	return replaced
 }
 
 const olderFile = "nothing has been changed: if this tables file is an old one, start the sink with the newest"

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,10 @@ import (
 // maxSpellingRows bounds the search of the store for a table's withheld fields.
 const maxSpellingRows = 1_000_000
 
+// errProved ends a connection before a table's first value, so that the next one can store that its rules are fixed.
+// A destination may keep what it was sent even if no commit follows.
+var errProved = errors.New("a table that withholds fields has its first values")
+
 // A spellingGuard lets a new table send no value until each field that it withholds, or filters by, has been in some row.
 // What a misspelt name lets through cannot be taken back.
 type spellingGuard struct {
@@ -20,6 +25,7 @@ type spellingGuard struct {
 	source *source
 
 	unproved map[string]*tables.Spelling // By table.
+	proved   []string                    // On any connection. The rows that proved one may have been deleted since.
 }
 
 // resume comes before a connection stores anything, so that a file which it refuses can simply be corrected.
@@ -31,7 +37,7 @@ func (g *spellingGuard) resume(ctx context.Context, p Progress) error {
 		if err := t.CheckNew(); err != nil && (!p.has(t.Name) || unproved) {
 			return Fatal(err)
 		}
-		if s := t.Spelling(); !s.Proved() && (!begun || unproved) {
+		if s := t.Spelling(); !s.Proved() && (!begun || unproved) && !slices.Contains(g.proved, t.Name) {
 			g.unproved[t.Name] = s
 		}
 	}
@@ -63,7 +69,7 @@ func (g *spellingGuard) note(key, value []byte) {
 	}
 }
 
-// admit fails if some rows or changes have the first values of a table that cannot be proved.
+// admit fails if some rows or changes have the first values of a table, with errProved unless that cannot be proved.
 func (g *spellingGuard) admit(ctx context.Context, changes []client.Change) error {
 	if len(g.unproved) == 0 {
 		return nil
@@ -73,6 +79,7 @@ func (g *spellingGuard) admit(ctx context.Context, changes []client.Change) erro
 			g.note(c.Key, c.Before)
 		}
 	}
+	var proved error
 	for _, table := range g.tables() {
 		if g.unproved[table].Rows == 0 {
 			continue
@@ -80,8 +87,20 @@ func (g *spellingGuard) admit(ctx context.Context, changes []client.Change) erro
 		if err := g.search(ctx, table); err != nil {
 			return err
 		}
+		proved = errProved
 	}
-	return nil
+	return proved
+}
+
+// storeProofs comes before a connection's first value. Of one partition that fixes its rules and another that corrects them, at least one sees the other.
+func (g *spellingGuard) storeProofs(ctx context.Context, w Writer, p Progress, commit commitFunc) (_ Progress, err error) {
+	if len(except(p.Unproved, g.unprovedIn(p))) == 0 {
+		return p, nil
+	}
+	if p, err = commit(ctx, w, p); err != nil {
+		return p, err
+	}
+	return p, w.CheckSiblings(ctx)
 }
 
 // search looks through the table's present rows, in all partitions. It leaves a table that has none unproved.
@@ -108,6 +127,7 @@ func (g *spellingGuard) search(ctx context.Context, table string) error {
 	}
 	if s.Proved() {
 		delete(g.unproved, table)
+		g.proved = append(g.proved, table)
 	} else if s.Rows > 0 {
 		return Fatal(fmt.Errorf("%s; the sink has searched %d keys, and has sent none of this table's values", s.Doubt(), read))
 	}

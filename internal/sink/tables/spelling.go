@@ -17,16 +17,24 @@ type fields map[string][]step
 // anyDepth begins the path of a field whose parent a condition computes, as in any(value.stops, .hazmat).
 var anyDepth = step{element: -1}
 
+// unlessArray comes before the last step of a path such as that of "private" in value.flags. That names a field only if flags is an object.
+var unlessArray = step{element: -2}
+
+func plain(path []step) []step {
+	return slices.DeleteFunc(slices.Clone(path), func(s step) bool { return s == anyDepth || s == unlessArray })
+}
+
 func (f fields) add(path []step) {
-	if len(path) == 0 || path[0] != anyDepth {
-		f[pathText(path)] = path
-	} else if text := pathText(path[1:]); f[text] == nil {
-		f[text] = path
+	if names := plain(path); len(names) == len(path) || f[pathText(names)] == nil {
+		f[pathText(names)] = path
 	}
 }
 
 // has reports whether a path may be one of f.
 func (f fields) has(path []step) bool {
+	if i := slices.Index(path, unlessArray); i >= 0 {
+		return f.has(path[:i]) || f.has(slices.Concat(path[:i], path[i+1:]))
+	}
 	for _, listed := range f {
 		if n := len(path) - 1; slices.Equal(listed, path) || n > 0 && path[0] == anyDepth && n <= len(listed) && slices.Equal(listed[len(listed)-n:], path[1:]) {
 			return true
@@ -90,6 +98,9 @@ func (s *Spelling) Add(key, value []byte) {
 func hasField(raw []byte, path []step) (found bool) {
 	if len(path) == 0 || path[0] == anyDepth && hasField(raw, path[1:]) {
 		return true
+	}
+	if path[0] == unlessArray {
+		return raw[0] == '[' || hasField(raw, path[1:])
 	}
 	eachChild(raw, func(name []byte, element int, inner []byte) {
 		if element > 0 || path[0] == anyDepth {

@@ -40,7 +40,7 @@ func parseCondition(text string) (*condition, error) {
 	source := quoteLiterals(text)
 	program, err := expr.Compile(source, options...) // Only Expr's own operators check their operands' types.
 	if err == nil {
-		program, err = expr.Compile(source, append(options, expr.Patch(exactNumbers{}), expr.Function(computeExactlyName, computeExactly))...)
+		program, err = expr.Compile(source, append(slices.Concat(options, textsHaveCharacters), expr.Patch(exactNumbers{}), expr.Function(computeExactlyName, computeExactly))...)
 	}
 	if err != nil {
 		return nil, fmt.Errorf(`where must be a condition such as value.status != "draft": %w`, err)
@@ -60,7 +60,7 @@ var errUndecided = errors.New("its table's where is neither true nor false for i
 func (c *condition) matches(key, value []byte) (bool, error) {
 	result, err := expr.Run(c.program, variables{string(key), decode(bytes.TrimSpace(value))})
 	matches, decided := result.(bool)
-	for _, cause := range []error{errQuotedNumber, errQuotedAmounts, errHugeNumber} {
+	for _, cause := range []error{errQuotedNumber, errQuotedAmounts, errHugeNumber, errUnlikeTexts, errTextForArray} {
 		if errors.Is(err, cause) {
 			return false, cause
 		}

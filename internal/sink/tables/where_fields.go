@@ -50,6 +50,8 @@ func (r *reads) Visit(node *ast.Node) {
 			delete(r.paths, n.Left)
 		} else if path, ofValue := r.paths[n.Right]; n.Operator == "in" && ofValue && len(path) == 0 {
 			member(n.Right, n.Left)
+		} else if name, byName := n.Left.(*ast.StringNode); n.Operator == "in" && ofValue && byName {
+			extend(n.Right, unlessArray, step{name: name.Value})
 		}
 	case *ast.BuiltinNode:
 		if n.Name == "get" && len(n.Arguments) == 2 {

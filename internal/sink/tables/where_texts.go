@@ -2,6 +2,7 @@ package tables
 
 import (
 	"cmp"
+	"errors"
 	"regexp"
 	"strings"
 )
@@ -10,6 +11,35 @@ import (
 
 // hexadecimalOrExponent matches what may be an id as well as a number, such as "12e4".
 var hexadecimalOrExponent = regexp.MustCompile(`^\d+[eE]\d+$`)
+
+var (
+	// formattedAmount matches an amount as people write it, such as "$1,200.00", "(5)" or "12 kg".
+	formattedAmount = regexp.MustCompile(`^[-+(\pZ\p{Sc}]*\d[\d.,'\pZ]*([\p{Sc}%)\pZ]*|\pZ\pL{1,3})$`)
+	// dateOrTime matches a date, and any time of day with what comes before and after its digits.
+	dateOrTime = regexp.MustCompile(`^(?:19|20)\d\d-[01]\d-[0-3]\d(?:([Tt ])\d\d:[\d:.]+(.*))?$`)
+	yearFirst  = regexp.MustCompile(`^\d{4}($|-(\d\d($|-(\d\d|$))|$))`)
+)
+
+var errUnlikeTexts = errors.New(`its table's where orders an amount or a time by a spelling that it cannot read: write amounts as "1200.00", and times as "2027-01-01T09:00:00Z"`)
+
+// spellingMisleads reports whether x is an amount or a time, and the order of its spelling says nothing of its order with y.
+func spellingMisleads(x, y string) bool {
+	if y == "" {
+		return false
+	}
+	if first := dateOrTime.FindStringSubmatch(x); first != nil {
+		second := dateOrTime.FindStringSubmatch(y)
+		if second == nil || first[1] == "" || second[1] == "" { // A year, a month or a day comes before its times.
+			return !yearFirst.MatchString(y)
+		}
+		return first[1] != second[1] || first[2] != second[2] || first[2] != "" && len(x) != len(y)
+	}
+	if isQuotedAmount(x) && strings.Contains(x, ".") {
+		return true
+	}
+	hasOnlyDots := strings.Trim(x+y, "0123456789.") == "" // As versions, addresses and some dates have.
+	return formattedAmount.MatchString(x) && formattedAmount.MatchString(y) && !hasOnlyDots
+}
 
 func isQuotedAmount(text string) bool {
 	return isQuotedNumber(text) && (!hexadecimalOrExponent.MatchString(text) || !hugeExponent.MatchString(text))
@@ -24,12 +54,15 @@ func orderTimes(x, y string) (order int, areTimes bool) {
 	return first.Compare(second), err == nil
 }
 
-// orderTexts fails if the texts may be ids or numbers, and that decides their order.
+// orderTexts fails if the texts may be ids or numbers, and that decides their order, or if it cannot read an amount or a time.
 func orderTexts(x, y string) (int, error) {
 	if order, areTimes := orderTimes(x, y); areTimes {
 		return order, nil
 	}
 	if !isQuotedAmount(x) || !isQuotedAmount(y) {
+		if spellingMisleads(x, y) || spellingMisleads(y, x) {
+			return 0, errUnlikeTexts
+		}
 		return cmp.Compare(x, y), nil
 	}
 	order, err := orderOperands(exactNumber{x}, exactNumber{y})

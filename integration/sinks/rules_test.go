@@ -1,0 +1,49 @@
+//go:build integration
+
+package sinks
+
+import (
+	"testing"
+
+	"github.com/rangefeed/rangefeed/integration/outside"
+)
+
+func TestRulesAreFixedBeforeTheFirstValueIsSentAndNotAtItsCommit(t *testing.T) {
+	t.Parallel()
+	l, dir := startLab(t), t.TempDir()
+	args := func(omit string) []string {
+		return []string{"parquet", "--name=lake", maskKey, "--to", dir, "--tables", tablesFile(t, `tables: {loads: {prefix: load/, columns: {miles: bigint}, omit: [`+omit+`]}}`)}
+	}
+	running := l.start(t, args("value.card")...)
+	running.says("copying")
+	l.commit(t, "load/1", `{"miles":1,"card":1,"phone":1}`, "load/2", `{"miles":"far"}`)
+	running.exits(1, "load/2")
+	l.catchUp(t, append(args("value.card, value.phone"), "--dead-letter")...).exits(1, "was loaded with")
+}
+
+func TestAnOldFileDoesNotUndoACorrectionOfRules(t *testing.T) {
+	t.Parallel()
+	l := startLab(t)
+	const old, corrected, refusal = "value.card", "value.card, value.phone", "--resend loads"
+	for name, to := range map[string][]string{
+		"ledger": {"postgres", "--url", outside.StartPostgres(t).URL}, "lake": {"parquet", "--to", t.TempDir()}, "late": {"parquet", "--to", t.TempDir()},
+	} {
+		run := func(partition, omit string, flags ...string) process {
+			return l.catchUp(t, append(append(to, "--name", name, maskKey, "--partition", partition,
+				"--tables", tablesFile(t, `tables: {loads: {prefix: load/, omit: [`+omit+`]}}`)), flags...)...)
+		}
+		run("0/2", old).exits(0, "")
+		if name != "late" {
+			run("1/2", old).exits(0, "")
+		}
+		run("1/2", corrected).exits(0, "")
+		run("0/2", old).exits(1, refusal)
+		run("1/2", corrected).exits(0, "")
+		run("0/2", corrected).exits(0, "")
+		run("1/2", old).exits(1, refusal)
+		for _, flags := range [][]string{{"--resend=loads"}, nil} {
+			run("0/2", old, flags...).exits(0, "")
+			run("1/2", old, flags...).exits(0, "")
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package tables
+
+import "testing"
+
+func TestWhereReadsATextAsItSeemsOrRefusesTheRow(t *testing.T) {
+	const value = `{"tags":"private","ref":"Ö-2","list":["a","b"]}`
+	yes, no, unlike, noArray := value, "", withheldPrefix+errUnlikeTexts.Error(), withheldPrefix+errTextForArray.Error()
+	for condition, want := range map[string]string{
+		`"1,200.00" >= "500.00"`: unlike, `"500" < "1,200"`: unlike, `"$1200" > "$500"`: unlike, `"n/a" > "500.00"`: unlike, `"1200 " > "500"`: unlike, `"12 kg" > "5"`: unlike,
+		`"2027-01-01 09:00:00Z" >= "2027-01-01T00:00:00Z"`: unlike, `"2026-12-31T23:00:00-0500" >= "2027-01-01T00:00:00Z"`: unlike,
+		`"2027-01-01T00:00:30Z" >= "2027-01-01T00:00Z"`: unlike, `"01/02/2027" >= "2027-01-01"`: unlike, `"2027-1-2" < "2027-02-01"`: unlike,
+		`"2027-01-01 09:00:00" >= "2027-01-01 08:00"`: yes, `"2027-01-01T09:00:00Z" >= "2027-01-01"`: yes, `"2027-01-09" < "2027-02"`: yes, `"2027-01-09" < "9999-12-31"`: yes,
+		`"" >= "500.00"`: no, `"2027-01-09" > ""`: yes, `"ab12" > "8000"`: yes, `"2027.01.09" > "2026.12.31"`: yes,
+		`none(value.tags, # == "private")`: noArray, `all(value.tags, # != "private")`: noArray, `!any(value.tags, true)`: noArray, `count(value.tags, # == "p") == 0`: noArray,
+		`value.ref[0] != "Ö"`: no, `value.ref[0:1] != "Ö"`: no, `value.ref[-1] == "2"`: yes, `get(value.ref, 3) == nil`: yes, `value.ref[1:] + key[:4] == "-2load"`: yes,
+		`value.list[1:] == ["b"]`: yes, `any(value.list[:1], # == "a")`: yes, `value.ref[5:9] == ""`: yes, `upper(key[:1]) == "L"`: yes,
+	} {
+		if got := withRules(t, "where: '"+condition+"'").Tables[0].View([]byte("load/1"), []byte(value)); string(got) != want {
+			t.Errorf("%s gives %.70q, want %.70q", condition, got, want)
+		}
+	}
+}
+
+func TestANameThatIsSoughtInAnObjectHasItsSpellingChecked(t *testing.T) {
+	const value = `{"flags":{"private":true},"tags": [],"none":null}`
+	for rules, proved := range map[string]bool{
+		`where: '"private" not in value.flags'`: true, `where: '"privat" not in value.flags'`: false,
+		`where: '"rare" in value.tags'`: true, `where: '"rare" in value.tagz'`: false, `where: '"rare" in value.none'`: false,
+		`where: '"rare" in value.flags', optional: [value.flags.rare]`: true, `where: '"rare" in value.later', optional: [value.later]`: true,
+	} {
+		s := withRules(t, rules).Tables[0].Spelling()
+		if s.Add([]byte("load/1"), []byte(value)); s.Proved() != proved {
+			t.Errorf("%s is proved: %t", rules, s.Proved())
+		}
+	}
+}
