@@ -158,6 +158,13 @@ func TestKafkaSinkUnderTheBrokersSettings(t *testing.T) {
 			must(t, err, topics.Error())
 			topics.EachPartition(func(p kadm.PartitionDetail) { must(t, atLeast(len(p.Replicas), 3)) })
 		}
+		described, err := admin.DescribeTopicConfigs(t.Context(), "plain", "plain.progress.plain.0")
+		must(t, err)
+		for _, topic := range described {
+			if !slices.ContainsFunc(topic.Configs, func(c kadm.Config) bool { return c.Key == "flush.messages" && c.MaybeValue() == "1" }) {
+				t.Errorf("topic %s would not survive a power cut of all its replicas", topic.Name)
+			}
+		}
 		run(t, "hosted_wide", "--topic-partitions=9").expectExit(t, 1, "your plan allows 8 partitions")
 	})
 

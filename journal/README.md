@@ -99,6 +99,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [standby-sinks](standby-sinks.md): how a second copy of a sink knows when to take over.
 - [iceberg](iceberg.md): why a log and not the catalog decides a commit, how tables are compacted, and what a change costs.
 - [webhooks](webhooks.md): why a webhook's batches go through an outbox.
+- [the-sinks-exceptions](the-sinks-exceptions.md): which caveats of the sinks could be narrowed, and why the others stay.
 - [reserving-a-webhooks-numbers](reserving-a-webhooks-numbers.md): a compare-and-set in place of comparing lengths.
 
 ## Stores that hold more than their memory

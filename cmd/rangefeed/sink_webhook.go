@@ -1,6 +1,7 @@
 package main
 
 import (
+	"log/slog"
 	"strings"
 	"time"
 
@@ -36,6 +37,9 @@ id and the same bytes. Requests are signed as Standard Webhooks prescribes.`,
 			if err := refuseUnused(cmd, "unless --outbox begins with s3://", "s3-endpoint"); err != nil {
 				return nil, err
 			}
+		}
+		if f.Changed("dead-letter") { // A refusal would stop the command lines that all kinds of sink share.
+			slog.Warn("--dead-letter has no effect: a webhook sets no event aside, and stops at one that its endpoint refuses")
 		}
 		if f.Changed("before") {
 			cfg.Before = before

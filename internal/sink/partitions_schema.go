@@ -89,11 +89,12 @@ func (s *partitions) checkSettings(stored Progress, mayCorrect bool) error {
 	}
 	err := s.schema.checkEdit(stored.Schema, func(table string) bool {
 		if slices.Contains(s.cfg.Drop, table) { // No period has counted a change of such a table.
-			return stored.Unused(table) || slices.Contains(stored.Blank, table) || slices.Contains(stored.Empty, table) || s.putOffDrop(table)
+			uncounted := stored.Unused(table) || s.needs.FollowerSuffix == "" && stored.Unanswered(table)
+			return uncounted || slices.Contains(stored.Blank, table) || slices.Contains(stored.Empty, table) || s.putOffDrop(table)
 		}
 		// An instance that is only connecting again has no edit to make. If it took back
 		// one that another partition has just made, the two would take turns for ever.
-		return mayCorrect && stored.Unused(table)
+		return mayCorrect && (stored.Unused(table) || s.needs.RefillsChanges && stored.Unanswered(table))
 	})
 	if err = cmp.Or(err, s.checkStrays(stored)); err != nil {
 		return Fatal(err)

@@ -158,7 +158,7 @@ func (p Progress) Unanswered(table string) bool {
 	return !begun || p.firstLoad(table) >= 0
 }
 
-// Unused reports whether a table has never been complete, and its first load has let no changes pass. Its definition may then still be corrected.
+// Unused reports whether a table has never been complete, and its first load has let no changes pass. Any destination can then correct or drop it.
 func (p Progress) Unused(table string) bool {
 	since, begun := p.Since[table]
 	return !begun || p.Unanswered(table) && (p.LoadPlace == nil || since >= p.Checkpoint)

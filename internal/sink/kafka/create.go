@@ -99,8 +99,14 @@ func (t newTopic) create(ctx context.Context, admin *kadm.Client, brokers int) e
 		replicas = safeReplicas
 	}
 	cure := defaults.cure(int(max(replicas, trial.ReplicationFactor)))
-	if _, err = ask(admin.CreateTopics, replicas, cure, t.preferred); isAgainstPolicy(err) && len(t.preferred) > 0 {
-		_, err = ask(admin.CreateTopics, replicas, cure)
+	synced := settings{}
+	if defaults[flushSetting] != "1" && cure[flushSetting] == "" { // Replicas can all lose power together.
+		synced[flushSetting] = "1"
+	}
+	for _, wishes := range [][]settings{{synced, t.preferred}, {synced}, {t.preferred}, nil} {
+		if _, err = ask(admin.CreateTopics, replicas, append(wishes, cure)...); !isAgainstPolicy(err) {
+			break
+		}
 	}
 	return err
 }
