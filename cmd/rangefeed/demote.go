@@ -56,7 +56,7 @@ with --not-promoted. If you are wrong, both clusters commit.`,
 			return unlessInterrupted(cmd, err)
 		}
 		next := "Now run `rangefeed promote` on the standby."
-		if d.Promoted != 0 {
+		if d.Promoted != 0 && !d.Promotable {
 			next = fmt.Sprintf("Cluster %d has been promoted.", d.Promoted)
 		} else if !d.Promotable {
 			next = "For a promotion with no loss, run this again without --force."

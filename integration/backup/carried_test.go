@@ -12,7 +12,10 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/archive"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // lastDiscard finds what a refusal asks for as --discards-repeated.
@@ -226,4 +229,52 @@ func TestANewClusterHasEachFactOrKnowsThatItIsMissing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADemotionOfAnEarlierReleaseIsCompletedAfterARefusedPromotion(t *testing.T) {
+	t.Parallel()
+	p, ctx := startPair(t, cluster.Config{}, t.TempDir()), t.Context()
+	p.primary.payOnce("before the backup")
+	p.documented("backup").succeeds()
+	p.documented("sink backup")
+	check := anID(p.primary)
+	p.documented("standby").awaitLine("following the log")
+	p.documented("demote --force").succeeds()
+
+	// This is what the commands of that release leave in the location.
+	always := func(*client.ClusterStatus) bool { return true }
+	demoted, standby := p.primary.awaitStatus("its end", func(s *client.ClusterStatus) bool { return s.DemotedAt != 0 }), p.standby.awaitStatus("its id", always).ClusterID
+	p.standby.awaitReached(demoted.DemotedAt)
+	location, err := archive.Open(p.dir, "")
+	must(t, err)
+	demotion := &pb.ArchiveOrigin{Cluster: demoted.ClusterID, Ts: uint64(demoted.DemotedAt)}
+	must(t, location.CompleteDemotion(ctx, demotion), location.Promote(ctx, standby, demotion, 0, nil))
+
+	p.standby.begin("promote").fails(1, "`rangefeed demote` on it again")
+	p.documented("demote --to").succeeds()
+	p.standby.begin("promote").succeeds()
+	if losses := p.standby.lossesOfPromotion(); len(losses) > 0 {
+		t.Errorf("the losses are %v", losses)
+	}
+	check(p.standby, true)
+}
+
+func TestANewIDIsTakenAfterARecoveryAndARestore(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A restored or promoted cluster refuses even new ids near a `recover ranges`", "may have been applied before") {
+		return
+	}
+	s, dir := start(t, cluster.Config{}), t.TempDir()
+	s.payOnce("lost")
+	for _, n := range s.Stores {
+		n.Kill()
+		must(t, os.RemoveAll(n.Dir))
+	}
+	must(t, s.Start())
+	await(t, "the recovery", func() bool { return s.begin("recover", "ranges", "--lost", "1,2,3", "--confirm").Wait() == nil })
+	s.begin("backup", "--to", dir).succeeds()
+	s.Stop()
+	r := start(t, cluster.Config{})
+	r.begin("restore", "--from", dir).succeeds()
+	r.book("new", "load/1", "booked", 200)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -91,7 +92,7 @@ func (s *site) begin(args ...string) *command {
 		awaited := c.ProcessState != nil
 		cancel()
 		if _ = c.Wait(); s.t.Failed() && !awaited {
-			s.t.Logf("%v said:\n%.4000s", args, c.stderr())
+			note.Printf(s.t, "%v said:\n%.4000s", args, c.stderr())
 		}
 	})
 	return c

@@ -89,12 +89,17 @@ func (a *Archive) BeginDemotion(ctx context.Context) (steps uint64, _ error) {
 	})
 }
 
+// LacksCarried reports whether an earlier release has recorded the demotion at final. That may be recorded again, even after a promotion has begun.
+func (h Handover) LacksCarried(final uint64) bool {
+	return h.Demotion != nil && h.Demotion.Ts == final && h.Demotion.Carried == nil
+}
+
 // CompleteDemotion lets a standby be promoted with no loss, at the origin's timestamp.
 func (a *Archive) CompleteDemotion(ctx context.Context, origin *pb.ArchiveOrigin) error {
 	_, err := a.handOver(ctx, func(h Handover) (*pb.ArchiveHandover, error) {
 		if h.undone >= origin.Ts {
 			return nil, errUndone
-		} else if h.Promoted != 0 || h.Demotion.GetTs() == origin.Ts {
+		} else if mends := h.LacksCarried(origin.Ts) && origin.Carried != nil; !mends && (h.Promoted != 0 || h.Demotion.GetTs() == origin.Ts) {
 			return nil, nil
 		}
 		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_DEMOTED, Origin: origin}, nil

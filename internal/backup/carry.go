@@ -32,7 +32,7 @@ func (s *standby) loadCarriedIDs(ctx context.Context, demotion *pb.ArchiveOrigin
 // checkCarried returns why a standby in the state own cannot take over all that a demoted cluster had.
 func checkCarried(demotion *pb.ArchiveOrigin, own *pb.SurveyResponse) error {
 	if demotion.Carried == nil {
-		return errors.New("an earlier release has recorded the demotion, without the transactions' ids and the sinks' records: undo it, upgrade that cluster, and demote it again")
+		return errors.New("an earlier release has recorded the demotion, without the transactions' ids and the sinks' records: upgrade the demoted cluster, and run `rangefeed upgrade finalize` and then `rangefeed demote` on it again")
 	} else if !own.Carries {
 		return errCannotCarry
 	}

@@ -43,8 +43,9 @@ func (c *Cluster) Demote(ctx context.Context, to *archive.Archive, force bool) (
 	if err != nil {
 		return nil, err
 	}
-	onlyStop, d := force || h.Promoted != 0, c.latest.Load().Lineage.GetDemotion()
-	if !onlyStop && !c.latest.Load().Carries {
+	d, carries := c.latest.Load().Lineage.GetDemotion(), c.latest.Load().Carries
+	onlyStop := force || h.Promoted != 0 && (!carries || !h.LacksCarried(d.GetFinal()))
+	if !onlyStop && !carries {
 		return nil, fmt.Errorf("%w. Nothing was changed", errCannotCarry)
 	}
 	if d == nil {
@@ -52,6 +53,9 @@ func (c *Cluster) Demote(ctx context.Context, to *archive.Archive, force bool) (
 			if err := c.awaitStandby(ctx, to); err != nil {
 				return nil, fmt.Errorf("%w. The cluster was not demoted", err)
 			}
+		}
+		if lost, _ := c.LostIDs(ctx); lost != nil {
+			c.log.Warn("this cluster may have lost ids, and a standby without the history of that time refuses every request that has one: see `rangefeed recover ids`")
 		}
 		if d, err = c.beginDemotion(ctx, to); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A site is a cluster without a capture node, which no import needs.
@@ -73,14 +74,34 @@ func (s site) until(step func() error) {
 	must(s.T, f.retry(s.Context(), step))
 }
 
-func TestAnImportThatIsRunAgainUndoesNoLaterWrite(t *testing.T) {
+func connect(t *testing.T) (*kv.DB, *client.Admin) {
 	c := clustertest.Start(t, cluster.Config{})
 	db, err := kv.Connect(t.Context(), kv.Config{Control: c.ControlAddrs()})
 	must(t, err)
-	defer db.Close()
+	t.Cleanup(func() { db.Close() })
 	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
 	must(t, err)
-	defer admin.Close()
+	t.Cleanup(func() { admin.Close() })
+	return db, admin
+}
+
+func TestAnExtractOfAnEarlierFilePutsBackNoDeletedRow(t *testing.T) {
+	if knownbug.Expected(t, "`import` can put back a row that was deleted over `--gc-ttl` ago, if it takes the file for a new one", `gave \{Rows:1 Written:1 `) {
+		return
+	}
+	db, admin := connect(t)
+	s := site{t, db, admin}
+	f, err := open(t, "id\na\nb\nc\nd\ne", Options{Format: CSV, Existing: Overwrite})
+	must(t, err)
+	must(t, f.plan(t.Context(), db, admin)) // This leaves as little as rows whose deletions have been collected.
+	s.forget()
+	for _, id := range "abcde" {
+		s.run(string(id), "", Result{}, ErrUndecided)
+	}
+}
+
+func TestAnImportThatIsRunAgainUndoesNoLaterWrite(t *testing.T) {
+	db, admin := connect(t)
 	deletion, update := kv.Write{Delete: true}, kv.Write{Value: []byte("later")}
 	for name, story := range map[string]func(site){
 		"recent writes": func(s site) {
