@@ -173,7 +173,7 @@ func (c *consumer) connect(ctx context.Context) history.Conn {
 		err = c.w.readHTTP(ctx, &conn, receive, c.noteArrival)
 	}
 	if conn.Return = c.w.Now(); err != nil {
-		conn.Error = brief(err)
+		conn.Error = err.Error() // Whole, since the checker reads a refusal to its end.
 	}
 	c.w.Update(func(h *history.History) { h.Conns = append(h.Conns, conn) })
 	return conn
