@@ -210,6 +210,23 @@ func TestNoMoreEntriesAreInFlightThanSettleInAShortTime(t *testing.T) {
 	}
 }
 
+func TestAStoreWhoseTicksAreLateKeepsItsRoundsShorter(t *testing.T) {
+	const perSecond = 2000
+	roomWith := func(tick time.Duration) int {
+		q := NewQueue(DefaultLimits(), func(Class) {})
+		for range 100 {
+			for range perSecond * tick / time.Second {
+				q.Settled(q.Proposed(Beginning, 0))
+			}
+			q.Elapse(tick)
+		}
+		return q.room()
+	}
+	if onTime, late := roomWith(tickInterval), roomWith(3*tickInterval); onTime < perSecond/7 || late > perSecond/20 {
+		t.Errorf("at %d entries a second, %d may be in flight while ticks are on time, and %d while they are late", perSecond, onTime, late)
+	}
+}
+
 func TestTheWindowOpensAgainWithinAFewRounds(t *testing.T) {
 	r := newRig()
 	r.Queue = NewQueue(DefaultLimits(), func(Class) {})

@@ -51,6 +51,17 @@ func TestALockThatAPushLeavesAlmostFarBehindDoesNotWaitForARotation(t *testing.T
 	}
 }
 
+func TestAnOverloadedStorePushesEarlierByAllOfItsHaste(t *testing.T) {
+	r := newSlowRig(1)
+	lock := r.lock(1, primaryOn(1))
+	for range 100 {
+		r.Delayed(maxHaste)
+		if worst := r.greatestLag(tickInterval, 0, lock); worst > farBehind-maxHaste+2*tickInterval {
+			t.Fatalf("it was %s behind", worst)
+		}
+	}
+}
+
 func TestASlowTickPushesAsManyThatAreFarBehindAsTheTicksThatItStandsFor(t *testing.T) {
 	const crowd, slowTick = 4096, 100 * time.Millisecond
 	r := newSlowRig(1)
