@@ -25,8 +25,9 @@ The leader marks what its range can do without. It does not mark what is needed,
   Cutting the log to force that would cost a follower which finds room by itself a copy of every range.
 - **Calling a follower needed whenever the other lagged** cost it its reserve at each hiccup, and then no snapshot fitted. It is needed only if the other is away, has no room or has stood still for three seconds.
   Nor does it begin a backlog that it cannot finish.
-- **Our first count missed the log.** It forgot an entry once its sync had begun, though the disk did not have it yet. One run in seven left a store up, but with too little room for any compaction.
-  We infer that this was the cause. The log's unwritten bytes now count, and its spare files are given back even if a compaction has been put off.
+- **Our first counts had holes.** With real disks and crowded cores, a store still ended in three runs of six. Each append of one turn counted on the same room, as did a snapshot that began between two measurements.
+  And an entry was forgotten once its sync had begun, though the disk did not have it yet. Now the loop and all other writers share one ledger.
+- **A burst leaves large files of the log,** which kept a store too full for any snapshot. A full store now gives them back, even if a compaction has been put off.
 
 ## A range that does not fit twice
 

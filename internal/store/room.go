@@ -23,20 +23,14 @@ func (s *store) checkRoomSoon() {
 }
 
 // expectWrites runs on the loop. It has the next measurement of the disk count all entries that have been applied.
-func (s *store) expectWrites() {
-	s.disk.Expect(s.host.LockedBytes())
-	s.appliedBytes.Store(int64(s.host.AppliedBytes()))
-}
+func (s *store) expectWrites() { s.disk.Expect(s.host.LockedBytes(), s.host.AppliedBytes()) }
 
 // watchRoomForever tells the host which writes to refuse.
 func (s *store) watchRoomForever() {
 	for told := engine.Room(-1); ; {
-		applied := int(s.appliedBytes.Load())
-		room, space := s.disk.Room(), s.disk.Space()
-		s.do(func() {
-			s.host.SetRoom(room)
-			s.host.SetSpace(space, applied)
-		})
+		s.disk.Space() // The loop reads it in each turn.
+		room := s.disk.Room()
+		s.do(func() { s.host.SetRoom(room) })
 		if room > told {
 			s.warnOfRoom(room)
 		}

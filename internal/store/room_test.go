@@ -63,12 +63,21 @@ func TestAFullStoreStaysSoUntilItHasGainedMoreThanALittle(t *testing.T) {
 func TestWhatTheLogHasYetToWriteCountsAsUsed(t *testing.T) {
 	t.Parallel()
 	_, disk := openGauged(t)
+	awaitAllFree := func() { // A start claims some room for a while.
+		for deadline := time.Now().Add(time.Minute); disk.Space().Free != ampleBytes; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("it counts on only %d bytes", disk.Space().Free)
+			}
+		}
+	}
+	awaitAllFree()
 	disk.Append(1, make([]byte, 1<<20))
 	wait := disk.Sync()
-	before := disk.Space().Free
-	if wait(); before > ampleBytes-1<<20 || disk.Space().Free != ampleBytes {
-		t.Errorf("it counts on %d bytes before the sync, and on %d after it", before, disk.Space().Free)
+	if free := disk.Space().Free; free > ampleBytes-1<<20 {
+		t.Errorf("it counts on %d bytes before the sync", free)
 	}
+	wait()
+	awaitAllFree()
 }
 
 // A full store takes no values, so no write would ever make Pebble compact.

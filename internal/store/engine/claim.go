@@ -56,8 +56,11 @@ func (e *Pebble) unclaimed() (free, reserve uint64) {
 }
 
 func (e *Pebble) unclaimedLocked() (free, reserve uint64) {
+	mark := int(e.expectedAt.Load())
 	free, reserve = e.space()
-	return free - min(free, e.claims.bytes), reserve
+	free -= min(free, e.claims.bytes)
+	e.measured.Store(&measurement{Space{free, reserve}, mark})
+	return free - min(free, e.claimedByWriter.Load()), reserve
 }
 
 // ClaimStage is NewStage for keys and values of about size bytes. Stages are open together only if all fit above the reserve.
@@ -88,6 +91,7 @@ func (s *pebbleStage) begin(size uint64) bool {
 	}
 	c.stages++
 	s.claim, s.claimed, s.size = c.take(min(size, room)), true, size
+	s.e.unclaimedLocked() // So that the writer sees it.
 	return true
 }
 

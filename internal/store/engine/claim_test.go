@@ -116,7 +116,27 @@ func TestAStageThatCanBeDoneWithoutLeavesRoomToCollectGarbage(t *testing.T) {
 		_, _ = rand.Read(value) // It never fails.
 		err = stage.Set(binary.BigEndian.AppendUint32([]byte{LockPrefix}, i), value)
 	}
-	if left := e.Space(); !errors.Is(err, ErrNoRoom) || left.For(Needed) == 0 {
-		t.Errorf("the stage ended with %v, and left %+v", err, left)
+	// The ballast may be growing, and counts twice meanwhile.
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		if left := e.Space(); !errors.Is(err, ErrNoRoom) || time.Now().After(deadline) {
+			t.Fatalf("the stage ended with %v, and left %+v", err, left)
+		} else if left.For(Needed) > left.Reserve/20 {
+			return
+		}
+	}
+}
+
+func TestAStageAndTheWriterDoNotCountOnTheSameRoom(t *testing.T) {
+	t.Parallel()
+	e := open(t, newSmallDisk(vfs.NewMem(), 100<<20))
+	stage, err := e.ClaimStage(t.Context(), 50<<20, Needed, Prefixed(LockPrefix))
+	check(t, err)
+	defer stage.Discard()
+	if left, _ := e.LastSpace(); left.Free > 50<<20 {
+		t.Errorf("the writer counts on %d bytes", left.Free)
+	}
+	e.Claim(30 << 20)
+	if _, err := e.ClaimStage(t.Context(), 20<<20, Needed, Prefixed(LockPrefix)); !errors.Is(err, ErrRoomClaimed) {
+		t.Errorf("a stage gets the writer's room: %v", err)
 	}
 }

@@ -22,11 +22,26 @@ var floorPercents = [...]uint64{Optional: floorPercent, Backlog: 40, Needed: 25,
 // Space is what a disk will have left once it has all that cannot be refused. The zero value is a disk that cannot tell.
 type Space struct{ Free, Reserve uint64 }
 
-// Space may be called from any goroutine.
+// Space measures the disk, and takes off what has been claimed. It may be called from any goroutine, as may the two below.
 func (e *Pebble) Space() Space {
-	free, reserve := e.space()
-	return Space{free, reserve}
+	e.unclaimed()
+	return e.measured.Load().Space
 }
+
+// A measurement is a Space, with the mark that Expect had been given before it.
+type measurement struct {
+	Space
+	mark int
+}
+
+// LastSpace returns the latest measurement and its mark. Whoever writes much measures the disk as it goes, so that is never far off.
+func (e *Pebble) LastSpace() (_ Space, mark int) {
+	m := e.measured.Load()
+	return m.Space, m.mark
+}
+
+// Claim says how much of that the writer has used, so that no stage or compaction counts on it too.
+func (e *Pebble) Claim(bytes int) { e.claimedByWriter.Store(uint64(bytes)) }
 
 // For returns how many bytes writes of some need may take.
 func (s Space) For(need Need) uint64 {

@@ -36,6 +36,7 @@ func (d *driver) drain() {
 			return false
 		})
 	}
+	d.storage.room.arrived = 0
 }
 
 // drainOne does all that Raft asks of r.

@@ -34,13 +34,20 @@ type diskRoom struct {
 	space engine.Space
 	// measuredAt is [Host.AppliedBytes] as of before that measurement.
 	measuredAt int
+	// arrived is the size of the entries that wait for the next drain to append them.
+	arrived int
 	// wanted is the size of an entry that it has had no room for, until it has.
 	wanted int
 }
 
+// claimed returns the room for the entries that the measurement does not show.
+func (st *storage) claimed() int {
+	return entryCopies * (st.room.arrived + max(st.replicas.appendedBytes-st.room.measuredAt, 0))
+}
+
 // fits reports whether the disk has room for some more bytes of entries.
 func (st *storage) fits(bytes int, need engine.Need) bool {
-	return uint64(entryCopies*(bytes+max(st.replicas.appendedBytes-st.room.measuredAt, 0))) <= st.room.space.For(need)
+	return uint64(entryCopies*bytes+st.claimed()) <= st.room.space.For(need)
 }
 
 // announceRoom sets what the peers hear in every frame.
@@ -59,9 +66,9 @@ func (st *storage) announceRoom() {
 
 // trimToRoom takes from an append the entries that the disk has no room for.
 func (st *storage) trimToRoom(r *replica, m *peers.Message) {
-	bytes := 0
 	for i, e := range m.Entries {
-		if len(e.Data) == 0 { // A new leader's first entry may be all that is needed to commit the others.
+		// An empty entry is a new leader's first, which may be all that is needed to commit the others.
+		if len(e.Data) == 0 || r.log.At(e.GetIndex()).Term == e.GetTerm() {
 			continue
 		}
 		need, inVain := engine.Awaited, false
@@ -71,7 +78,8 @@ func (st *storage) trimToRoom(r *replica, m *peers.Message) {
 			need, inVain = engine.Backlog, m.Hint > st.room.space.For(engine.Backlog)
 		}
 		size := logstore.SizeOf(m.Entries[i : i+1])
-		if bytes += size; !inVain && st.fits(bytes, need) || r.log.At(e.GetIndex()).Term == e.GetTerm() {
+		if !inVain && st.fits(size, need) {
+			st.room.arrived += size
 			continue
 		}
 		if m.Entries = m.Entries[:i]; i == 0 { // An answer would only draw the same entries again at once.

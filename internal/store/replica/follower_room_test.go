@@ -98,3 +98,27 @@ func TestAFollowerTakesNoPartOfABacklogThatItCannotFinish(t *testing.T) {
 		t.Error("it has taken some entries")
 	}
 }
+
+func TestTheAppendsOfOneTurnDoNotCountOnTheSameRoom(t *testing.T) {
+	t.Parallel()
+	const room = 3000
+	c := newRig(t, 3)
+	keys := c.manyRanges(20)
+	for _, key := range keys {
+		c.lead(key, 1)
+	}
+	follower := c.nodes[2]
+	c.run(time.Second)
+	follower.leave(engine.Full, 600_000+room)
+	c.isolate(2)
+	for range 5 {
+		for _, key := range keys {
+			c.put(key)
+		}
+	}
+	c.heal()
+	c.run(offerInterval / 2)
+	if taken := follower.host.ClaimedBytes(); taken == 0 || taken > room {
+		t.Errorf("it has room for %d bytes, and has taken %d", room, taken)
+	}
+}

@@ -69,6 +69,9 @@ func (h *Host) AppliedBytes() int {
 	return h.replicas.appendedBytes - h.replicas.unappliedBytes
 }
 
+// ClaimedBytes is what the entries that it has taken since that measurement may write.
+func (h *Host) ClaimedBytes() int { return h.storage.claimed() }
+
 // Spent reports whether the host tells its peers that it has no room for what can be done without.
 func (h *Host) Spent() bool { return h.peers.Self.Fullness >= support.Spent }
 
