@@ -47,7 +47,7 @@ We had also expected the count of changes to skip the rows' blocks by their time
 A store works on four files at once. A backup spends 62% of its CPU in zstd and 26% reading, so it too now gets four calls at once in place of two.
 That can gain only where cores are spare, which has not been measured. On three shared cores, backups were slower and their lag higher than on the earlier day: 34 to 47 MB/s against 38 to 57, and 101 to 146 ms against 32 to 47.
 The lag with no backup had also tripled, and we did not alternate the two builds.
-With four files of random values in memory, a store of 512 MiB took up to 690 MiB. So a file now also ends at 8 MiB after compression. Memory has not been measured since.
+With four files of random values in memory, a store of 512 MiB took up to 690 MiB. So a file now also ends at 8 MiB after compression. A later backup took [up to 490 MiB](bugs/a-build-with-cgo-took-more-memory.md).
 
 ## `verify --restore`
 
