@@ -196,3 +196,16 @@ func TestASecretOutlastsTheTableThatNeededIt(t *testing.T) {
 	other.run(corrected).exits(1, "another RANGEFEED_MASK_KEY")
 	b.run(corrected).exits(0, "")
 }
+
+func TestTheSinkDoesNotSetOffTheWitnessOfAnEarlierRelease(t *testing.T) {
+	b := startBooks(t)
+	const loads = `loads: {prefix: load/}`
+	b.run(loads).exits(0, "")
+	_, err := connect(t, b.url).Exec(t.Context(), `
+		CREATE FUNCTION witness() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE EXCEPTION ''witnessed''; END';
+		CREATE TRIGGER rangefeed_witness AFTER INSERT ON loads FOR EACH ROW
+		WHEN (current_setting('rangefeed.sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION witness()`)
+	must(t, err)
+	b.commit(t, "load/1", `{}`)
+	b.run(loads).exits(0, "")
+}

@@ -28,6 +28,9 @@ const alwaysIndexedBytes = 1300
 // witnessTrigger is on the tables of ledgers that d2c6d7c4 has written. It alters no row, and is not the user's.
 const witnessTrigger = "rangefeed_witness"
 
+// witnessSetting keeps that trigger from running for each row that the sink writes.
+const witnessSetting = "rangefeed.sink"
+
 // findScrutiny is for a transaction that has locked the tables.
 func (w *writer) findScrutiny(ctx context.Context) error {
 	var names []string

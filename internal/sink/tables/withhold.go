@@ -207,6 +207,9 @@ func (t *Table) View(key, value []byte) []byte {
 	if w.root.members == nil && !w.root.onlyKept {
 		return value
 	}
+	if w.root.meetsEncodedObject(bytes.TrimSpace(value)) {
+		return []byte(withheldPrefix + errEncodedObject.Error())
+	}
 	return w.appendView(make([]byte, 0, len(value)), bytes.TrimSpace(value), &w.root, false)
 }
 
