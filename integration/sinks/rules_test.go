@@ -3,6 +3,7 @@
 package sinks
 
 import (
+	"os"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/integration/outside"
@@ -46,4 +47,24 @@ func TestAnOldFileDoesNotUndoACorrectionOfRules(t *testing.T) {
 			run("1/2", old, flags...).exits(0, "")
 		}
 	}
+}
+
+func TestAStandbyDoesNotChangeTheRulesOfTheCopyThatItRelieves(t *testing.T) {
+	t.Parallel()
+	l, dir := startLab(t), t.TempDir()
+	args := func(omit string, flags ...string) []string {
+		return append([]string{"parquet", "--name=lake", maskKey, "--to", dir, "--interval=1s", "--tables", tablesFile(t, `tables: {loads: {prefix: load/, omit: [`+omit+`]}}`)}, flags...)
+	}
+	standby := l.start(t, args("value.card", "--standby")...)
+	standby.says("copying")
+	l.catchUp(t, args("value.card, value.phone")...).exits(0, "")
+	standby.exits(1, "nothing has been changed")
+
+	running := l.start(t, args("value.card, value.phone")...)
+	running.says("copying")
+	standby = l.start(t, args("value.phone", "--standby")...)
+	standby.says("another copy is alive")
+	must(t, running.Process.Signal(os.Interrupt))
+	standby.exits(1, "without --standby")
+	l.catchUp(t, args("value.phone")...).exits(0, "")
 }

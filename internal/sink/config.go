@@ -65,7 +65,9 @@ type Config struct {
 	metrics        *metrics          // If they outlast the run.
 	reportInterval time.Duration     // If not the usual one.
 	ordered        *client.Timestamp // When the process was given Discard, if that was before the run.
-	maxEarly       int               // Lowers maxEarlyChanges, for tests.
+	// relieves says that this is a standby which has waited for another copy.
+	relieves bool
+	maxEarly int // Lowers maxEarlyChanges, for tests.
 }
 
 // A name becomes part of paths, topics and consumers' names.

@@ -29,9 +29,11 @@ func StandBy(ctx context.Context, c *client.Client, open func() (Destination, er
 	}
 	for {
 		cfg.Log.Info("standing by", "sink", cfg.Consumer())
-		if err := awaitVacancy(ctx, c, cfg.Consumer()); err != nil {
+		relieves, err := awaitVacancy(ctx, c, cfg)
+		if err != nil {
 			return err
 		}
+		cfg.relieves = cfg.relieves || relieves
 		d, err := open()
 		if err == nil {
 			err = Run(ctx, c, d, cfg)
@@ -39,23 +41,28 @@ func StandBy(ctx context.Context, c *client.Client, open func() (Destination, er
 		if !errors.Is(err, ErrFenced) {
 			return err
 		}
+		cfg.relieves = true
 	}
 }
 
-func awaitVacancy(ctx context.Context, feed Feed, name string) error {
-	question := questionOf(name, Progress{})
+// awaitVacancy also reports whether it has found a copy alive.
+func awaitVacancy(ctx context.Context, feed Feed, cfg Config) (wasAlive bool, _ error) {
+	question := questionOf(cfg.Consumer(), Progress{})
 	question.StandsBy = true
 	for vacant := 0; ; {
 		switch err := feed.ReportSink(ctx, question); {
 		case hasCode(err, client.SinkAlive):
-			vacant = 0
+			if !wasAlive {
+				cfg.Log.Info("another copy is alive")
+			}
+			vacant, wasAlive = 0, true
 		case err == nil, isNameTaken(err): // Run explains the latter.
 			vacant++
 		default:
-			return err
+			return wasAlive, err
 		}
 		if vacant == standbyLooks || ctx.Err() != nil {
-			return ctx.Err()
+			return wasAlive, ctx.Err()
 		}
 		wait(ctx, standbyPause, nil)
 	}
