@@ -301,6 +301,10 @@ func TestOpenSearch(t *testing.T) {
 		"SearchOfTwoIndexesLeavesNeitherOut":                twoIndexes,
 		"CuredLettersLeaveRoomForThoseOfAFill":              curedLettersInOpenSearch,
 		"DocumentThatAPipelineFailsIsRefused":               failingPipeline,
+		"RestoredCopyTurnsNoChangeIntoALetter":              restoredCopy,
+		"ResendMendsDocumentsThatWereReplaced":              resendOverReplaced,
+		"QuickCorrectionsLeaveNoLetter":                     quickCorrections,
+		"FirstWholeNumberCutsOffNoFraction":                 firstWholeNumber,
 		"WidestTableLoads":                                  widestTable,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })
