@@ -10,15 +10,24 @@ import (
 
 type emptyValuesKey struct{}
 
-// takingEmptyValues marks the reads of a caller that looks into the replies itself.
-func takingEmptyValues(ctx context.Context) context.Context {
-	return context.WithValue(ctx, emptyValuesKey{}, true)
+// takingEmptyValues lets a caller get empty values. It is told the key of each in a batch, since the stock client leaves those out.
+func takingEmptyValues(ctx context.Context, found func(key []byte)) context.Context {
+	return context.WithValue(ctx, emptyValuesKey{}, found)
 }
 
 // refuseEmptyValues makes any other get of an empty value fail. The stock client would call the key missing.
 func refuseEmptyValues(ctx context.Context, reply any) {
 	refusal := agent.RefuseEmptyValue(reply)
-	if refusal == nil || ctx.Value(emptyValuesKey{}) != nil {
+	if refusal == nil {
+		return
+	}
+	if found, ok := ctx.Value(emptyValuesKey{}).(func([]byte)); ok {
+		batch, _ := reply.(*kvrpcpb.BatchGetResponse)
+		for _, pair := range batch.GetPairs() {
+			if pair.Error == nil && len(pair.Value) == 0 {
+				found(pair.Key)
+			}
+		}
 		return
 	}
 	switch reply := reply.(type) {

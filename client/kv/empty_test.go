@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tikv/client-go/v2/config"
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/txnkv"
 
@@ -43,4 +44,14 @@ func TestAStockGetNeverCallsAnEmptyValueMissing(t *testing.T) {
 	succeed(t, err)
 	defer stock.Close()
 	s.expectNoEmptyValueMissed(t, stock)
+}
+
+func TestAnAsynchronousBatchGetFindsEmptyValues(t *testing.T) {
+	db, _ := startSite(t, cluster.Config{}).connect(t, kv.Sequenced, nil)
+	defer config.UpdateGlobal(func(c *config.Config) { c.EnableAsyncBatchGet = true })()
+	_, err := db.Write(t.Context(), puts("", "a", "z")...)
+	succeed(t, err)
+	if got, err := db.BatchGet(t.Context(), []byte("a"), []byte("absent"), []byte("z")); err != nil || len(got) != 2 {
+		t.Errorf("it gave %q: %v", got, err)
+	}
 }

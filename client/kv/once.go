@@ -33,11 +33,19 @@ func (t *Txn) Once(ctx context.Context, key []byte) (Timestamp, error) {
 	return t.claim(ctx, key)
 }
 
-// claim notes whether the transaction is for a new request.
+// claim locks a request's key, unless that has committed. A second commit would outlast the record of what the key was used for.
 func (t *Txn) claim(ctx context.Context, key []byte) (Timestamp, error) {
-	told, doubt := t.once(ctx, key)
-	if first, err := onRecord(told, doubt); err == nil {
+	untouched := t.mutations[string(key)] == nil
+	if err := t.Lock(key); err != nil {
+		return 0, err
+	}
+	told, doubt := t.findCommit(ctx, key)
+	first, err := onRecord(told, doubt)
+	if err == nil {
 		t.repeats, t.isNew = max(t.repeats, told), t.isNew || first == 0
+	}
+	if told != 0 && untouched {
+		delete(t.mutations, string(key))
 	}
 	return told, doubt
 }
@@ -55,11 +63,8 @@ func (t *Txn) refuseRepeat() error {
 	return nil
 }
 
-func (t *Txn) once(ctx context.Context, key []byte) (Timestamp, error) {
-	if err := t.Lock(key); err != nil {
-		return 0, err
-	}
-	// A commit above the start conflicts with that lock. One below it has either still its own lock, or a record.
+func (t *Txn) findCommit(ctx context.Context, key []byte) (Timestamp, error) {
+	// A commit above the start conflicts with the claim's lock. One below it has either still its own lock, or a record.
 	courier := t.db.newCourier(ctx)
 	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
 		return tikvrpc.NewRequest(tikvrpc.CmdScanLock, &kvrpcpb.ScanLockRequest{

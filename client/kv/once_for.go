@@ -51,15 +51,15 @@ func (t *Txn) OnceFor(ctx context.Context, key, request []byte) (Timestamp, erro
 // checkSame refuses a request that is not the one which committed at first. The absence of its own key
 // proves nothing, since the first may have had no content, and the horizon may pass it at any moment.
 func (t *Txn) checkSame(ctx context.Context, first Timestamp, key, anyRequest, thisRequest []byte) error {
-	if ts, err := onRecord(t.once(ctx, thisRequest)); err != nil || ts == first {
+	if ts, err := onRecord(t.findCommit(ctx, thisRequest)); err != nil || ts == first {
 		return err
 	}
-	if ts, err := onRecord(t.once(ctx, anyRequest)); err != nil {
+	if ts, err := onRecord(t.findCommit(ctx, anyRequest)); err != nil {
 		return err
 	} else if ts == first {
 		return &ReusedError{first}
 	}
-	if ts, err := onRecord(t.once(ctx, key)); err != nil || ts == first {
+	if ts, err := onRecord(t.findCommit(ctx, key)); err != nil || ts == first {
 		return err
 	}
 	return errJustForgotten
@@ -86,7 +86,7 @@ func requestKeys(key, request []byte) (anyRequest, thisRequest []byte) {
 func (t *Txn) writesAsRequest() (request []byte) {
 	for _, key := range slices.Sorted(maps.Keys(t.mutations)) {
 		m := t.mutations[key]
-		if t.hasRead || m.Op == kvrpcpb.Op_Lock {
+		if t.hasRead || t.repeats != 0 || m.Op == kvrpcpb.Op_Lock {
 			return nil
 		}
 		request = fmt.Appendf(request, "%d %x %x\n", m.Op, sha256.Sum256(m.Key), sha256.Sum256(m.Value))

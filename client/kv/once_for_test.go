@@ -109,6 +109,19 @@ func TestARepeatThatIsNotAbandonedWritesNothing(t *testing.T) {
 	expectValues(t, db, map[string]string{"invoice": "refunded"})
 }
 
+func TestARepeatDoesNotCommitItsKeyAgain(t *testing.T) {
+	db, _ := startSite(t, cluster.Config{}).connect(t, kv.Sequenced, nil)
+	for _, isRepeat := range []bool{false, true} {
+		ts, err := db.Update(t.Context(), func(txn *kv.Txn) error {
+			_, err := txn.OnceFor(t.Context(), []byte("id"), []byte("pay 1"))
+			return err
+		})
+		if err != nil || isRepeat != (ts == 0) {
+			t.Errorf("as a repeat (%t) it committed at %d: %v", isRepeat, ts, err)
+		}
+	}
+}
+
 func TestOnceForConfirmsNoOtherRequestAsTheHorizonPassesTheFirst(t *testing.T) {
 	s := startSite(t, cluster.Config{})
 	db, _ := s.connect(t, kv.Sequenced, nil)

@@ -49,7 +49,7 @@ func readerAt(ctx context.Context, db *tikv.KVStore, ts uint64) func(key []byte)
 		}
 	}))
 	return func(key []byte) ([]byte, bool, error) {
-		if _, err := snapshot.Get(takingEmptyValues(ctx), key); err != nil && !tikverr.IsErrNotFound(err) {
+		if _, err := snapshot.Get(takingEmptyValues(ctx, func([]byte) {}), key); err != nil && !tikverr.IsErrNotFound(err) {
 			return nil, false, err
 		}
 		return last.GetValue(), !last.GetNotFound(), nil

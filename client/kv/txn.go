@@ -12,8 +12,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/tikv"
-	"github.com/tikv/client-go/v2/tikvrpc"
-	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -98,25 +96,12 @@ func (t *Txn) BatchGet(ctx context.Context, keys ...[]byte) (map[string][]byte, 
 // batchGet takes empty values from the replies, since the stock client leaves them out.
 func (db *DB) batchGet(ctx context.Context, ts Timestamp, keys [][]byte) (map[string][]byte, error) {
 	var mu sync.Mutex
-	values, snapshot := map[string][]byte{}, db.stock.GetSnapshot(uint64(ts))
-	snapshot.SetRPCInterceptor(interceptor.NewRPCInterceptor("empty values", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
-		return func(store string, req *tikvrpc.Request) (*tikvrpc.Response, error) {
-			resp, err := next(store, req)
-			if err != nil {
-				return nil, err
-			}
-			reply, _ := resp.Resp.(*kvrpcpb.BatchGetResponse)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, pair := range reply.GetPairs() {
-				if pair.Error == nil && len(pair.Value) == 0 {
-					values[string(pair.Key)] = []byte{}
-				}
-			}
-			return resp, nil
-		}
-	}))
-	entries, err := snapshot.BatchGet(takingEmptyValues(ctx), keys)
+	values := map[string][]byte{}
+	entries, err := db.stock.GetSnapshot(uint64(ts)).BatchGet(takingEmptyValues(ctx, func(key []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		values[string(key)] = []byte{}
+	}), keys)
 	if replyTooLarge(err) && len(keys) > 1 {
 		return db.getInHalves(ctx, ts, keys)
 	}

@@ -12,3 +12,5 @@ Capture nodes of that release use it, so the refusal waits for cluster version 3
 **What we could not use.** That `kv.DB` fails at any reply that makes TiKV's client fail. Its writes would show who it is, but a program may only read.
 
 **Tests.** `TestAGetThroughOpenNeverCallsAnEmptyValueMissing`, `TestAStockGetNeverCallsAnEmptyValueMissing` and `TestStockJavaNeverCallsAnEmptyValueMissing`.
+
+**A tester of the fix** found that our own `BatchGet` left out empty values if the program had set `EnableAsyncBatchGet`, which passes by TiKV's interceptors. They are now collected where every reply passes. `TestAnAsynchronousBatchGetFindsEmptyValues` shows it.

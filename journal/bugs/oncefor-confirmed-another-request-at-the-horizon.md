@@ -7,3 +7,5 @@
 **Fix.** It then looks for the key again, and fails if that has gone too.
 
 **Test.** `TestOnceForConfirmsNoOtherRequestAsTheHorizonPassesTheFirst`.
+
+**A tester of the fix** found a way with no race. A repeat that wrote nothing still committed its lock on the key, which then outlasted the first request's markers. A repeat now takes no lock, as `TestARepeatDoesNotCommitItsKeyAgain` shows.

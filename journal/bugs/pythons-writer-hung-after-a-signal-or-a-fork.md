@@ -9,6 +9,8 @@ A tester of the fix still saw a child hang in `grpc.insecure_channel`, after 529
 
 **Fix.** The writer uses grpclib, which has no threads of its own. One thread runs its event loop, and callers hand it their requests through queues that take no lock. A child leaves its parent's loop alone, and starts another. A fork waits for nothing. The tester's script then passed 5,109 forks.
 
+**A tester of that fix** found three new bugs, all from leaving host names to asyncio. Its threads end with the main one, so nothing could be dialled afterwards. It imports them late, so an early child got half a module. And it always tries a name's first address first, so one paused node stopped the writer. The loop now resolves names itself.
+
 **Other options.** A blocking connection for each call needs no thread, but a commit to a thousand ranges would open a thousand at once. A process beside each child could keep grpcio, at the cost of an interpreter for each.
 
 **What remains is Python's own.** The hook of its `logging` module can still swallow a signal that comes during the fork itself, as in any program. That happened in one of the script's eight runs.

@@ -5,11 +5,15 @@ An exception from a signal's handler can leave a lock held, and so can a fork. S
 
 import _thread
 import asyncio
+import collections
+import encodings.idna  # The resolver would import it later, and a child that is forked meanwhile would get half of it.
+import logging
 import os
 import queue
 import selectors
+import socket
 from collections.abc import Callable, Coroutine
-from typing import TypeVar
+from typing import Any, TypeVar
 
 T = TypeVar("T")
 
@@ -37,12 +41,47 @@ def _start_thread(run: Callable[[], None]) -> bool:
     return True
 
 
+class _EventLoop(asyncio.SelectorEventLoop):
+    def __init__(self) -> None:
+        # A child would share an epoll object with its parent, and could take the parent's sockets out of it.
+        super().__init__(getattr(selectors, "PollSelector", selectors.SelectSelector)())
+        self._dials: collections.Counter[object] = collections.Counter()
+
+    async def getaddrinfo(self, host: bytes | str | None, port: bytes | str | int | None, **hints: int) -> list[Any]:
+        """Puts each of a name's addresses first in turn, since one may be silent. asyncio's own threads would end with the main one."""
+        answer: asyncio.Queue[list[Any] | Exception] = asyncio.Queue()
+
+        def resolve() -> None:
+            try:
+                self.call_soon_threadsafe(answer.put_nowait, sorted(socket.getaddrinfo(host, port, **hints)))
+            except Exception as failure:
+                self.call_soon_threadsafe(answer.put_nowait, failure)
+
+        if not _start_thread(resolve):
+            resolve()
+        if isinstance(found := await answer.get(), Exception):
+            raise found
+        first = self._dials[host, port] % len(found)
+        self._dials[host, port] += 1
+        return found[first:] + found[:first]
+
+
+def _is_of_another_loop(record: logging.LogRecord) -> bool:
+    """Keeps a broken connection of ours out of the program's log. Its calls fail, and say why."""
+    try:
+        return not isinstance(asyncio.get_running_loop(), _EventLoop)
+    except RuntimeError:
+        return True
+
+
+logging.getLogger("asyncio").addFilter(_is_of_another_loop)
+
+
 class Loop:
     """The event loop that does all of one process's I/O."""
 
     def __init__(self) -> None:
-        # A child would share an epoll object with its parent, and could take the parent's sockets out of it.
-        self._loop = asyncio.SelectorEventLoop(getattr(selectors, "PollSelector", selectors.SelectSelector)())
+        self._loop = _EventLoop()
         self._tasks: set[asyncio.Task[object]] = set()
         self._threaded = _start_thread(self._loop.run_forever)
 

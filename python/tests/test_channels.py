@@ -2,9 +2,12 @@
 
 import os
 import socket
+import subprocess
+import sys
 import unittest
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 from rangefeed.channels import Channels, Unanswered
 from rangefeed.writer import Database
@@ -41,6 +44,29 @@ class SilentNode(unittest.TestCase):
         with self.node.accept()[0] as connection, connection.makefile("rb") as sent:
             connection.settimeout(60)
             self.assertTrue(sent.read().startswith(b"PRI * HTTP/2.0"))
+
+    def test_each_address_of_a_name_is_tried(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as other:
+            found = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", node.getsockname()) for node in (self.node, other)]
+            with mock.patch("socket.getaddrinfo", return_value=found):
+                for _ in found:
+                    self.assertRaises(Unanswered, self.channels.call, "control:7400", "/pdpb.PD/Tso", b"", 2)
+            for node in self.node, other:
+                node.settimeout(5)
+                node.accept()[0].close()
+
+    def test_a_name_is_dialled_at_exit_and_with_no_import_that_a_fork_could_cut(self) -> None:
+        program = f"""if True:
+            import atexit, contextlib, sys
+            from rangefeed.channels import Channels, Unanswered
+            def call():
+                before = set(sys.modules)
+                with contextlib.suppress(Unanswered):
+                    Channels(None).call("localhost:{self.node.getsockname()[1]}", "/pdpb.PD/Tso", b"", 2)
+                print(*set(sys.modules) - before)
+            atexit.register(call)"""
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program]).strip(), b"")
+        self.node.accept()[0].close()
 
     def test_a_bad_address_is_refused_at_once(self) -> None:
         for address in "", "http://127.0.0.1:7400", "127.0.0.1:7400,127.0.0.1:7401", "127.0.0.1:port":
