@@ -7,9 +7,10 @@
 **The first fix failed.** It ran each call in a thread of its own, had a fork wait for the calls under way, and closed the channels. We then guessed that gRPC's shutdown was at fault, and kept an idle channel open.
 A tester of the fix still saw a child hang in `grpc.insecure_channel`, after 529 forks in one run and 1,002 in another. The fix also made a new bug: Python discards an exception in a fork's hook, so a program whose fork was waiting there ran on after SIGTERM, in 8 of 8 runs.
 
-**Fix.** The writer uses grpclib, which has no threads of its own. One thread runs its event loop, and callers hand it their requests through queues that take no lock. A child leaves its parent's loop alone, and starts another. A fork waits for nothing. The tester's script then passed 5,109 forks.
+**Fix.** The writer uses grpclib, which has no threads of its own. One thread runs its event loop, and callers hand it their requests through queues that take no lock. A child leaves its parent's loop alone, and starts another. A fork waits for no request. The tester's script then passed 5,109 forks.
 
 **A tester of that fix** found three new bugs, all from leaving host names to asyncio. Its threads end with the main one, so nothing could be dialled afterwards. It imports them late, so an early child got half a module. And it always tries a name's first address first, so one paused node stopped the writer. The loop now resolves names itself.
+The tester's script then still failed, since a child inherited a lock of `getaddrinfo`. So a fork waits for look-ups, for up to a second.
 
 **Other options.** A blocking connection for each call needs no thread, but a commit to a thousand ranges would open a thousand at once. A process beside each child could keep grpcio, at the cost of an interpreter for each.
 

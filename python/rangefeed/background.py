@@ -6,14 +6,14 @@ An exception from a signal's handler can leave a lock held, and so can a fork. S
 import _thread
 import asyncio
 import collections
-import encodings.idna  # The resolver would import it later, and a child that is forked meanwhile would get half of it.
 import logging
 import os
 import queue
 import selectors
-import socket
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
+
+from .resolver import addresses_of
 
 T = TypeVar("T")
 
@@ -53,7 +53,7 @@ class _EventLoop(asyncio.SelectorEventLoop):
 
         def resolve() -> None:
             try:
-                self.call_soon_threadsafe(answer.put_nowait, sorted(socket.getaddrinfo(host, port, **hints)))
+                self.call_soon_threadsafe(answer.put_nowait, addresses_of(host, port, **hints))
             except Exception as failure:
                 self.call_soon_threadsafe(answer.put_nowait, failure)
 

@@ -4,6 +4,8 @@ import os
 import socket
 import subprocess
 import sys
+import threading
+import time
 import unittest
 import warnings
 from concurrent.futures import ThreadPoolExecutor
@@ -67,6 +69,22 @@ class SilentNode(unittest.TestCase):
             atexit.register(call)"""
         self.assertEqual(subprocess.check_output([sys.executable, "-c", program]).strip(), b"")
         self.node.accept()[0].close()
+
+    def test_no_child_is_forked_amid_a_look_up(self) -> None:
+        inside, held = threading.Event(), threading.Lock()
+
+        def getaddrinfo(*_: object, **__: object) -> None:
+            with held:
+                inside.set()
+                time.sleep(0.05)
+            raise socket.gaierror
+
+        with mock.patch("socket.getaddrinfo", getaddrinfo), mock.patch("rangefeed.resolver._FORK_WAIT_SECONDS", 60), ThreadPoolExecutor() as threads:
+            threads.submit(self.channels.call, "control:7400", "/pdpb.PD/Tso", b"", 9)
+            inside.wait()
+            if not (child := os.fork()):
+                os._exit(held.locked())
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
 
     def test_a_bad_address_is_refused_at_once(self) -> None:
         for address in "", "http://127.0.0.1:7400", "127.0.0.1:7400,127.0.0.1:7401", "127.0.0.1:port":
