@@ -100,6 +100,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [iceberg](iceberg.md): why a log and not the catalog decides a commit, how tables are compacted, and what a change costs.
 - [webhooks](webhooks.md): why a webhook's batches go through an outbox.
 - [the-sinks-exceptions](the-sinks-exceptions.md): which caveats of the sinks could be narrowed, and why the others stay.
+- [outliving-a-loss-of-ranges](outliving-a-loss-of-ranges.md): each place where a sink took the store for its destination.
 - [reserving-a-webhooks-numbers](reserving-a-webhooks-numbers.md): a compare-and-set in place of comparing lengths.
 
 ## Stores that hold more than their memory

@@ -46,6 +46,7 @@ type lab struct {
 	*cluster.Cluster
 	feed *client.Client
 	db   *txnkv.Client
+	env  []string // For its sinks.
 }
 
 func startLab(t testing.TB) lab {
@@ -54,7 +55,7 @@ func startLab(t testing.TB) lab {
 	db, err := kv.Open(t.Context(), kv.Config{Control: c.ControlAddrs()})
 	must(t, feedErr, err)
 	t.Cleanup(func() { _, _ = feed.Close(), db.Close() })
-	return lab{c, feed, db}
+	return lab{Cluster: c, feed: feed, db: db}
 }
 
 func (l lab) now(t testing.TB) client.Timestamp {
@@ -89,7 +90,7 @@ func (l lab) start(t testing.TB, args ...string) process {
 	p := process{exec.CommandContext(t.Context(), clustertest.Binary(t), append([]string{"sink"}, args...)...), t, filepath.Join(t.TempDir(), "log")}
 	log, err := os.Create(p.log)
 	must(t, err)
-	p.Env, p.Stdout, p.Stderr = append(os.Environ(), "RANGEFEED_CAPTURE="+l.CaptureAddrs()[0]), log, log
+	p.Env, p.Stdout, p.Stderr = slices.Concat(os.Environ(), l.env, []string{"RANGEFEED_CAPTURE=" + l.CaptureAddrs()[0]}), log, log
 	must(t, p.Start(), log.Close())
 	t.Cleanup(func() {
 		if _ = p.Wait(); t.Failed() {

@@ -51,6 +51,9 @@ func (r *runner) copy(ctx context.Context) error {
 	if p, err = r.prepareTables(ctx, w, p); err != nil {
 		return err
 	}
+	if err := r.leftovers.list(ctx, w, p); err != nil {
+		return err
+	}
 	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
 	for p.Loading {
 		if p, err = r.copyLoad(ctx, w, p); err != nil {
@@ -145,7 +148,7 @@ func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, ackno
 	if p, err = r.losses.checkKnown(ctx, p); err != nil {
 		return p, err
 	}
-	if p, err = r.loads.noteLostRanges(ctx, w, p); err != nil {
+	if p, err = r.noteLostRanges(ctx, w, p); err != nil {
 		return p, err
 	}
 	first := !r.owner.claimed

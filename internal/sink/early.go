@@ -243,7 +243,7 @@ func (g *earlyGuard) restoreTombstones(ctx context.Context, w Writer, p Progress
 			return Fatal(err)
 		}
 		deletes = deletes[:0]
-		for _, c := range g.withhold(slices.Collect(b.All()), w, g.letters) {
+		for _, c := range g.withhold(slices.Collect(b.All()), w, g.letters, nil) {
 			if t := g.needs.Tables.Lookup(c.Key); c.Delete && c.TS <= reached[t.Name] {
 				if _, mismatch := t.Row(nil, c.Key, nil, true); mismatch == nil { // A key that does not fit has never had a document.
 					deletes = append(deletes, c)

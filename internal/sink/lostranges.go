@@ -11,23 +11,42 @@ import (
 
 // A recovery of ranges can take commits that a destination has had already. Once the sink has accepted that loss,
 // the store's rows are no longer known to be the destination's, however much later it looks at them.
+// See journal/outliving-a-loss-of-ranges.md.
+
+// A RangeLoss records where a sink met the last loss of ranges.
+type RangeLoss struct {
+	Until      client.Timestamp `json:"until"`      // The loss's.
+	Checkpoint client.Timestamp `json:"checkpoint"` // The store may lack any change that the destination was given up to here.
+	// Corrected is the checkpoint by which the sink had reached the corrections of what it had discarded. It stays
+	// behind if an earlier loss has had them made again.
+	Corrected client.Timestamp `json:"corrected"`
+}
 
 // noteLostRanges records in p that the sink is about to go on across such a loss.
-func (ld *loads) noteLostRanges(ctx context.Context, w Writer, p Progress) (Progress, error) {
-	losses, err := ld.source.AcceptedLosses(ctx, p.Checkpoint, p.Checkpoint+1, ld.cfg.Keys)
+func (r *runner) noteLostRanges(ctx context.Context, w Writer, p Progress) (Progress, error) {
+	losses, err := r.source.AcceptedLosses(ctx, p.Checkpoint, p.Checkpoint+1, r.cfg.Keys)
 	if err != nil && !isBelowHorizon(err, p.Checkpoint) { // The feed will say so.
 		return p, Fatal(err)
 	}
+	met := RangeLoss{Checkpoint: p.Checkpoint, Corrected: p.Checkpoint}
 	for _, l := range losses {
 		if l.From == 0 { // Only a loss of ranges has no beginning.
-			p.Outlived = slices.DeleteFunc(slices.Sorted(maps.Keys(p.Since)), func(table string) bool { return !p.hasRows(table) })
+			met.Until = max(met.Until, l.Until)
 			if p.LoadPlace != nil && !p.Resending() {
 				_, sifts := w.(RowSifter)
 				p.LoadPlace = p.LoadPlace.across(l, sifts)
 			}
 		}
 	}
-	return p, nil
+	if met.Until == 0 || p.LostRanges != nil && p.LostRanges.Until >= met.Until {
+		return p, nil
+	}
+	if p.LostRanges != nil && p.CorrectedBy != 0 {
+		met.Corrected = p.LostRanges.Corrected
+	}
+	p.LostRanges, p.Letters = &met, withFoldsStranded(p.Letters)
+	p.Outlived = slices.DeleteFunc(slices.Sorted(maps.Keys(p.Since)), func(table string) bool { return !p.hasRows(table) })
+	return r.discards.checkCorrectionsKept(ctx, w, p)
 }
 
 // A RowSifter is a Writer that can tell which rows of a first load it has had.

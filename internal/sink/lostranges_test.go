@@ -2,6 +2,8 @@ package sink
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -84,6 +86,73 @@ func TestAResendThatIsUnderWayDoesNotOutliveALossOfRanges(t *testing.T) {
 		}
 	})
 }
+
+// stoppedWith returns a sink that has stopped among the changes, with a dead letter.
+func stoppedWith(t *testing.T, l DeadLetter) (*scriptedFeed, *memory) {
+	f, m := &scriptedFeed{}, &memory{fails: never}
+	life, kill := context.WithTimeout(t.Context(), 20*time.Second)
+	defer kill()
+	_ = f.run(life, m, testConfig())
+	m.progress.Letters = []DeadLetter{l}
+	return f, m
+}
+
+func TestALetterFromBeforeALossOfRangesStaysUntilItsKeyIsSent(t *testing.T) {
+	for name, l := range map[string]DeadLetter{
+		"a put":    letterOf("test", client.Change{Key: []byte("row/3"), TS: first + 1, Value: []byte("lost")}, errDown),
+		"a delete": letterOf("test", client.Change{Key: []byte("row/3"), TS: first + 1, Delete: true}, errDown),
+		"folded":   {Table: "test", TS: first + 1, ReplacedBy: last - 9, History: historyAt(last - 9)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, m := stoppedWith(t, l)
+			for _, feed := range []Feed{lossyFeed{f, client.Loss{Until: last - 3}}, f} {
+				if err := run(t.Context(), feed, f.read, m, testConfig()); err != nil || len(m.progress.Letters) != 1 || !slices.Equal(m.log, wholeScript()) {
+					t.Fatalf("%s: it ended with %v and the letters %v, and stored %v", name, err, m.progress.Letters, m.log)
+				}
+			}
+			cfg := testConfig()
+			cfg.Resend = []string{"test"}
+			if err := f.run(t.Context(), m, cfg); err != nil || len(m.progress.Letters) != 0 {
+				t.Errorf("%s: a resend ended with %v and the letters %v", name, err, m.progress.Letters)
+			}
+		})
+	}
+}
+
+func TestANewColumnKeepsItsLetterForARowThatTheStoreHasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m := stoppedWith(t, DeadLetter{})
+		cfg := testConfig()
+		m.progress.Letters, cfg.DeadLetters = nil, true
+		row := client.Change{Key: []byte("row/3"), TS: first + 1, Value: []byte("lost")}
+		if err := run(t.Context(), lossyFeed{f, client.Loss{Until: last}}, f.read, refilling{m, row}, cfg); err != nil || len(m.progress.Letters) != 1 {
+			t.Errorf("got %v, with the letters %v", err, m.progress.Letters)
+		}
+	})
+}
+
+func TestAnEarlierValueInTheStoreMakesNoRoomForALetter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost := func(i int) DeadLetter {
+			return letterOf("test", client.Change{Key: fmt.Append(nil, i), TS: first + 1, Value: []byte("lost")}, errDown)
+		}
+		f, m := stoppedWith(t, lost(0))
+		for i := 1; i < maxLetters; i++ {
+			m.progress.Letters = append(m.progress.Letters, lost(i))
+		}
+		cfg := testConfig()
+		m.refuses, cfg.DeadLetters = "b@157", true
+		err := run(t.Context(), lateFeed{lossyFeed{f, client.Loss{Until: last}}}, f.read, m, cfg)
+		if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Full == nil || len(m.progress.Letters) != maxLetters {
+			t.Errorf("got %v, with %d letters", err, len(m.progress.Letters))
+		}
+	})
+}
+
+// A lateFeed's present is the end of its script.
+type lateFeed struct{ Feed }
+
+func (lateFeed) Now(context.Context) (client.Timestamp, error) { return last, nil }
 
 // loadAcrossALossOfRanges ends a first load whose feed had sent the changes up to some timestamp.
 func loadAcrossALossOfRanges(t *testing.T, sent client.Timestamp) {

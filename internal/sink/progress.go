@@ -68,6 +68,8 @@ type Progress struct {
 	Readded []string `json:"readded,omitempty"`
 	// Outlived lists the tables that were copied on across a loss of ranges. They may have changes that the store has lost.
 	Outlived []string `json:"outlived,omitempty"`
+	// LostRanges is the last such loss.
+	LostRanges *RangeLoss `json:"lost_ranges,omitempty"`
 	// Blank lists the tables that were added, and have had no row or change yet.
 	Blank []string `json:"blank,omitempty"`
 	// Empty is the same for the tables of the first file. Those of a progress that has not recorded it count as having rows.

@@ -69,7 +69,11 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 		if err := r.spelling.admit(ctx, changes); err != nil {
 			return p, err
 		}
-		changes = r.withhold(changes, w, r.deadLetters.letters)
+		leftovers, err := r.leftovers.find(ctx, w, p, changes)
+		if err != nil {
+			return p, err
+		}
+		changes = r.withhold(changes, w, r.deadLetters.letters, leftovers)
 		if s.Snapshot && p.loadsOnlySome() { // Tables may share a prefix.
 			changes = slices.DeleteFunc(changes, func(c client.Change) bool {
 				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)

@@ -158,10 +158,10 @@ func (d *deadLetters) isStored(l DeadLetter) bool {
 func (d *deadLetters) settle(ctx context.Context, p Progress) []DeadLetter {
 	var kept []DeadLetter
 	for _, l := range d.letters.list() {
-		if l.ReplacedBy != 0 && l.ReplacedBy <= p.Checkpoint {
+		if l.ReplacedBy != 0 && p.settlesFold(l) {
 			continue
 		}
-		if l.unchecked && l.TS <= p.Checkpoint {
+		if l.unchecked && l.TS <= p.Checkpoint && !p.mayBeLost(l) {
 			value, found, err := d.source.lookUp(ctx, []byte(l.Key), client.Options{From: &p.Checkpoint, History: p.History})
 			if err == nil && !l.is(value, !found) {
 				continue
@@ -186,7 +186,7 @@ func (d *deadLetters) makeRoom(ctx context.Context, l DeadLetter) (folded bool, 
 		if err != nil {
 			return false, err
 		}
-		replaced, err := d.source.isReplaced(ctx, l, by, anyValue)
+		replaced, err := d.willBeReplaced(ctx, l, by)
 		if replaced {
 			d.letters.fold(l, at)
 		}

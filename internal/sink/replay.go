@@ -30,7 +30,9 @@ func (d *deadLetters) replay(ctx context.Context, w Writer, p Progress, commit c
 		if !wanted && c.Row && d.needs.EveryVersion {
 			leaveOut(c, w, d.letters)
 		}
-		if wanted {
+		if !wanted {
+			d.keepIfLost(p, l)
+		} else {
 			changes, runBytes = append(changes, c), runBytes+len(c.Value)
 			if t := d.needs.Tables.Lookup(c.Key); t.Owns(c.Key) {
 				offered[t.Name] = true

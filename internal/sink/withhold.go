@@ -33,7 +33,8 @@ func (j *job) readsBefore() bool {
 
 // withhold returns what the destination may see of some rows or changes, in their own memory.
 // A row that stops matching its table's filter is deleted, and one that begins to match is new.
-func (j *job) withhold(changes []client.Change, w Writer, letters *letterSet) []client.Change {
+// Leftovers are the keys that the destination has whatever their previous values say.
+func (j *job) withhold(changes []client.Change, w Writer, letters *letterSet, leftovers map[string]bool) []client.Change {
 	if !j.needs.Tables.Withholds() {
 		return changes
 	}
@@ -41,6 +42,10 @@ func (j *job) withhold(changes []client.Change, w Writer, letters *letterSet) []
 	shown := changes[:0]
 	for _, c := range changes {
 		view, visible := viewOf(j.needs.Tables.Lookup(c.Key), c)
+		if !c.Row && leftovers[string(c.Key)] {
+			visible = true
+			delete(leftovers, string(c.Key))
+		}
 		if !j.needs.Before {
 			view.Before = nil
 		}

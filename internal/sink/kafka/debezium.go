@@ -92,21 +92,31 @@ func (f *debeziumFormat) appendKey(dst []byte, t *topic, key []byte) []byte {
 	return append(append(dst, '}'), schema.after...)
 }
 
-func (f *debeziumFormat) owns(r *kgo.Record) bool {
-	type payload struct {
-		Text      string `json:"key"`
-		Bytes     []byte `json:"key_base64"`
-		ID        string // Of a transaction.
-		Partition string // Of a checkpoint.
-	}
+// A recordKey is that of a row, of a transaction or of a checkpoint.
+type recordKey struct {
+	Text      string `json:"key"`
+	Bytes     []byte `json:"key_base64"`
+	ID        string // Of a transaction.
+	Partition string // Of a checkpoint.
+}
+
+func parseKey(r *kgo.Record) recordKey {
 	var key struct {
-		payload
-		Payload *payload
+		recordKey
+		Payload *recordKey
 	}
 	if json.Unmarshal(r.Key, &key) == nil && key.Payload != nil {
-		key.payload = *key.Payload
+		return *key.Payload
 	}
-	if stored := append(key.Bytes, key.Text...); len(stored) > 0 {
+	return key.recordKey
+}
+
+// stored returns a row's key as the store has it.
+func (k recordKey) stored() []byte { return append(k.Bytes, k.Text...) }
+
+func (f *debeziumFormat) owns(r *kgo.Record) bool {
+	key := parseKey(r)
+	if stored := key.stored(); len(stored) > 0 {
 		return f.session.Partition.Contains(stored)
 	}
 	return key.ID != "" && strings.HasSuffix(key.ID, f.idSuffix) || key.Partition == partitionText(f.session.Partition)
@@ -123,8 +133,8 @@ func appendBytes(dst []byte, name string, b []byte, format tables.Format) []byte
 
 // deletesNothing reports a delete of an absent key. It gets a tombstone but no
 // envelope, since Flink would take a row that was never there off its sums and counts.
-// A dead letter has no previous value, so its key may well be in the topic.
-func deletesNothing(c entry) bool { return c.Delete && c.Before == nil && !c.replayed }
+// A dead letter has no previous value, so its key may well be in the topic. So may any key after a loss of ranges.
+func deletesNothing(c entry) bool { return c.Delete && c.Before == nil && !c.replayed && !c.outlived }
 
 func (c entry) inTransaction() bool { return !c.Row && !c.replayed }
 

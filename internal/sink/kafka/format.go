@@ -22,6 +22,8 @@ type entry struct {
 	// replayed says that it was a dead letter. Its checkpoint and the end of its
 	// transaction have gone out without it, and no later ones may count it.
 	replayed bool
+	// outlived says that the topic may have a row of which the store knows nothing. See sink.Progress.Outlived.
+	outlived bool
 	// resent marks a row that the topic has had before, when its columns were sentRow.
 	resent  bool
 	sentRow []tables.Value

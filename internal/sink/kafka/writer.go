@@ -187,7 +187,7 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	if w.isCheckpointKey(c.Key) {
 		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
 	}
-	e := entry{Change: c, row: w.row, replayed: w.replays(c)}
+	e := entry{Change: c, row: w.row, replayed: w.replays(c), outlived: slices.Contains(w.stored.Outlived, t.table.Name)}
 	if w.cfg.Registry != nil && deletesNothing(e) { // It has no envelope, and Avro's topics have no tombstones.
 		return nil
 	}

@@ -361,7 +361,7 @@ func (d *Destination) scrollWhole(ctx context.Context, t *tables.Table, search o
 	fetch := func() error {
 		for len(ids) > 0 {
 			some := ids[:min(most, len(ids))]
-			size, err := d.fetch(ctx, t, some, visit)
+			size, err := d.fetch(ctx, t, some, "", visit)
 			if errors.Is(err, errAnswerTooLarge) && len(some) > minFetchDocuments {
 				most = minFetchDocuments
 				continue
@@ -385,8 +385,8 @@ func (d *Destination) scrollWhole(ctx context.Context, t *tables.Table, search o
 	return fetch()
 }
 
-// fetch visits those of some documents that are still there, and returns their size.
-func (d *Destination) fetch(ctx context.Context, t *tables.Table, ids []string, visit func(id string, doc document) error) (size int, _ error) {
+// fetch visits those of some documents that are still there, and returns their size. Only may limit their fields.
+func (d *Destination) fetch(ctx context.Context, t *tables.Table, ids []string, only string, visit func(id string, doc document) error) (size int, _ error) {
 	var answer struct {
 		Docs []struct {
 			Found  bool
@@ -395,7 +395,7 @@ func (d *Destination) fetch(ctx context.Context, t *tables.Table, ids []string, 
 		}
 	}
 	body, _ := json.Marshal(object{"ids": ids})
-	if err := d.call(ctx, http.MethodPost, storage(t)+"/_mget?preference=_primary", body, &answer); err != nil {
+	if err := d.call(ctx, http.MethodPost, storage(t)+"/_mget?preference=_primary"+only, body, &answer); err != nil {
 		return 0, err
 	}
 	if len(answer.Docs) != len(ids) {

@@ -195,6 +195,29 @@ func (w *writer) Discards(ctx context.Context, correctedBy client.Timestamp, vis
 	return w.classify(err)
 }
 
+// CorrectedAbove implements sink.Ledger.
+func (w *writer) CorrectedAbove(ctx context.Context, above client.Timestamp, visit func(sink.Version, func(client.Change) bool) error) error {
+	var key []byte
+	var ts, hash int64
+	var own []discard // Read first, since a visit may take longer than a statement may.
+	rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT key, ts, value_hash FROM {discards} WHERE corrected_by > $1 ORDER BY ts, key`), int64(above))
+	_, err := pgx.ForEachRow(rows, []any{&key, &ts, &hash}, func() error {
+		if w.session.Partition.Contains(key) {
+			own = append(own, discard{key: string(key), ts: client.Timestamp(ts), valueHash: hash})
+		}
+		return nil
+	})
+	if err != nil {
+		return w.classify(err)
+	}
+	for _, d := range own {
+		if err := visit(sink.Version{Key: d.key, TS: d.ts}, func(c client.Change) bool { return valueHash(c) == d.valueHash }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // admit returns the entry of a change, or the reason to refuse it. It keeps a delete behind its key's letter if that key has never
 // fitted. The key has no row then, and the delete would have no columns, or be in the history of a table that is not the key's.
 func (w *writer) admit(t *table, c client.Change) (entry, error) {

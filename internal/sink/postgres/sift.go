@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // NewRows implements sink.RowSifter. Without a history a deleted key counts as new, and gets the row that the store has again.
@@ -18,15 +19,23 @@ func (w *writer) NewRows(ctx context.Context, rows []client.Change) ([]client.Ch
 		byTable[t] = append(byTable[t], row)
 	}
 	for t, some := range byTable {
-		if err := w.findKeys(ctx, t, some, had); err != nil {
+		if err := w.findKeys(ctx, t, some, w.d.cfg.History, had); err != nil {
 			return nil, w.classify(err)
 		}
 	}
 	return slices.DeleteFunc(rows, func(row client.Change) bool { return had[string(row.Key)] }), nil
 }
 
-// findKeys adds to found those keys of one snapshot's rows that a table has, or has had a later change of.
-func (w *writer) findKeys(ctx context.Context, t *table, rows []client.Change, found map[string]bool) error {
+// FindRows implements sink.RowFinder.
+func (w *writer) FindRows(ctx context.Context, t *tables.Table, changes []client.Change, found map[string]bool) error {
+	if err := w.Flush(ctx); err != nil {
+		return err
+	}
+	return w.classify(w.findKeys(ctx, w.d.tables[t.Position], changes, false, found))
+}
+
+// findKeys adds to found those keys of some rows that a table has. OrChanged adds those that have had a change since the rows' snapshot.
+func (w *writer) findKeys(ctx context.Context, t *table, rows []client.Change, orChanged bool, found map[string]bool) error {
 	if err := w.begin(ctx); err != nil {
 		return err
 	}
@@ -35,7 +44,7 @@ func (w *writer) findKeys(ctx context.Context, t *table, rows []client.Change, f
 		keys = append(keys, t.encodeKey(row.Key))
 	}
 	query := fmt.Sprintf(`WITH l AS (SELECT place, %s AS key FROM unnest($1::bytea[]) WITH ORDINALITY l (key, place)) SELECT l.place FROM l JOIN %s r USING (key)`, t.decodedKey(), t.rows)
-	if w.d.cfg.History {
+	if orChanged {
 		query += fmt.Sprintf(` UNION SELECT l.place FROM l JOIN %s h USING (key) WHERE h.ts > %d`, t.changes, rows[0].TS)
 	}
 	var place int64
