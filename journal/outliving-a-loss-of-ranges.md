@@ -14,6 +14,7 @@ A recovery of ranges sets some keys back, and nobody knows which. A sink that ac
 | `viewOf` | The destination has the row only if the previous value matched | The destination is asked |
 | Kafka's `deletesNothing` | The topic lacks a key that the store lacked | The delete has an envelope |
 | Resends and new columns | The store's row is the one last sent | Ledgers and logs refuse, as before |
+| `reloadAfterDrop` | The same, and it was not refused | It sends only the keys that fit no table |
 | `before` in envelopes and webhooks | | It is the store's. The documented readers go by the key |
 | Kafka's `rowsDigest` | The previous value is the topic's | Unchanged. The sums then differ, so nothing is vouched for |
 | `isCorrected`, `wasCorrected` | Another value is a later one | Unchanged. An earlier value that fits has been billed, and the user must be able to give up a lost version |
@@ -27,6 +28,7 @@ A recovery of ranges sets some keys back, and nobody knows which. A sink that ac
 - **Refusing every filter outside PostgreSQL and OpenSearch** was the first version. It cost a new destination even if nothing was lost, so the others now read their keys. Only a webhook has none to read.
 - **Replaying a letter with the store's value** would write an old version under a lost one's timestamp, and Parquet and Iceberg would keep the misfit row with no letter.
 - **Exit code 4 for a lost correction,** as after a restore, would end a ledger for one key that the user can write again.
+- **Refusing a drop that reloads another table** would leave a ledger with no way past a table that was added by mistake.
 - **Listing the tables anew on each connection** until the checkpoint had passed the loss would refuse a topic that was deleted to be loaded again. The loss is now met once.
 
 The look-ups and the reading of keys have not been timed. Only a sink that has accepted such a loss pays for them.

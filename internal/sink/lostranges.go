@@ -79,11 +79,28 @@ func (r *runner) withoutRepeats(ctx context.Context, w RowSifter, rows []client.
 // lostRanges is in Progress.Requires while there are Outlived tables. A build that ignored them could send them again.
 const lostRanges = "lost ranges"
 
+// cannotResend reports whether the destination would take a table's rows in the store for those that it last had, though they may not be.
+func (j *job) cannotResend(p Progress, table string) bool {
+	return (j.needs.EveryVersion || j.needs.Appends) && slices.Contains(p.Outlived, table)
+}
+
+// withoutSwept leaves out the rows of a load's Swept tables.
+func (j *job) withoutSwept(w Writer, l Load, rows []client.Change) []client.Change {
+	return slices.DeleteFunc(rows, func(row client.Change) bool {
+		t := j.needs.Tables.Lookup(row.Key)
+		swept := slices.Contains(l.Swept, t.Name) && t.Owns(row.Key)
+		if appender, ok := w.(Appender); ok && swept {
+			appender.CountRow(row)
+		}
+		return swept
+	})
+}
+
 // checkResendsUnderWay is checkResendable for the loads that were stored before the loss.
 func (ld *loads) checkResendsUnderWay(p Progress) error {
 	for _, l := range p.Loads {
 		for _, table := range l.Tables {
-			if l.Again && (ld.needs.EveryVersion || ld.needs.Appends) && slices.Contains(p.Outlived, table) {
+			if l.Again && l.sends(table) && ld.cannotResend(p, table) {
 				return fmt.Errorf("the table %s was being sent again when the cluster lost some ranges, and the store's rows may now differ from those that the destination has recorded", table)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -84,6 +85,25 @@ func TestAResendThatIsUnderWayDoesNotOutliveALossOfRanges(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "was being sent again") || !slices.Equal(m.log, before) || !slices.Contains(m.progress.Requires, lostRanges) {
 			t.Errorf("the resend ended with %v, and left %v at %+v", err, m.log, m.progress)
 		}
+	})
+}
+
+func TestADropSendsNoRowAgainAfterALossOfRanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m := &scriptedFeed{}, recordingMemory{memory: &memory{fails: never}, appends: true}
+		start := func(feed Feed, file string, drop ...string) {
+			set, err := tables.Parse([]byte(`tables: {rows: {pattern: "{kind}/{n}"}` + file + "}"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			cfg := testConfig()
+			m.tables, cfg.Tables, cfg.Drop = set, set, drop
+			if err := run(t.Context(), feed, f.read, m, cfg); err != nil || !slices.Equal(m.log, wholeScript()) {
+				t.Fatalf("it ended with %v, and stored %v", err, m.log)
+			}
+		}
+		start(f, `, lines: {pattern: "row/{n}/{line}"}`)
+		start(lossyFeed{f, client.Loss{Until: last + 1}}, "", "lines")
 	})
 }
 

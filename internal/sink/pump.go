@@ -79,6 +79,9 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)
 			})
 		}
+		if s.Snapshot && len(p.Loads[0].Swept) > 0 {
+			changes = r.withoutSwept(w, p.Loads[0], changes)
+		}
 		if s.Rolling && cut.place.Repeats {
 			if changes, err = r.withoutRepeats(ctx, w.(RowSifter), changes); err != nil {
 				return p, err

@@ -142,6 +142,13 @@ type Load struct {
 	Adds []string `json:"adds,omitempty"`
 	// Spare says that it is only on the user's order, and that the tables had been sent all of their rows.
 	Spare bool `json:"spare,omitempty"`
+	// Swept lists those of Tables whose own rows are left out. They get only the keys that fit no table.
+	Swept []string `json:"swept,omitempty"`
+}
+
+// sends reports whether the load brings a table's own rows.
+func (l Load) sends(table string) bool {
+	return slices.Contains(l.Tables, table) && !slices.Contains(l.Swept, table)
 }
 
 // firstLoad returns the index in p.Loads of the table's first snapshot, or -1 if that is in.
@@ -247,7 +254,7 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 		if p.LoadBegun() && len(ahead) > 0 {
 			ahead = ahead[1:]
 		}
-		pending := slices.ContainsFunc(ahead, func(l Load) bool { return slices.Contains(l.Tables, table) })
+		pending := slices.ContainsFunc(ahead, func(l Load) bool { return l.sends(table) })
 		reshaped := len(adds) > 0 || !fills && s.Columns.Lacks(p.Columns, table)
 		if reshaped && p.hasRows(table) || slices.Contains(resend, table) && !pending {
 			again.Tables, again.Adds = append(again.Tables, table), append(again.Adds, adds...)

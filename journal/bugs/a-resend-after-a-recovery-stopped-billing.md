@@ -8,5 +8,6 @@
 
 **Fix.** A sink that goes on across a loss of ranges lists its tables in its progress. A ledger or a log then refuses to be sent those again, before it stores the load, so it goes on without the order.
 Mirrors are not refused, since they only replace rows, and OpenSearch needs a resend to make an index again.
+That fix missed the reload which follows the drop of a table with the same prefix. It now leaves out the rows of such a table.
 
-**Test.** `TestALedgerOrALogIsNotSentATableAgainAfterALossOfRanges`.
+**Test.** `TestALedgerOrALogIsNotSentATableAgainAfterALossOfRanges` and `TestADropSendsNoRowAgainAfterALossOfRanges`.
