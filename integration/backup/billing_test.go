@@ -3,8 +3,6 @@
 package backup
 
 import (
-	"fmt"
-	"net/url"
 	"testing"
 	"time"
 
@@ -48,7 +46,9 @@ func closeThePeriodOfTheLastBackup(t *testing.T, restoreFlags func(older client.
 	}
 	loss := restored.Losses[0]
 	r.begin("kv", "put", "invoice/2", "1").succeeds()
-	bill(r, r.now().Add(period), "--accept-loss", loss.ID)
+	refused := begin(r, r.now(), "--accept-loss", loss.ID)
+	refused.fails(1, "--discards-repeated")
+	bill(r, r.now().Add(period), "--accept-loss", loss.ID, "--discards-repeated", lastDiscard.FindStringSubmatch(refused.stderr())[1])
 	conn, err := pgx.Connect(t.Context(), postgres.URL)
 	must(t, err)
 	var billed int
@@ -56,61 +56,4 @@ func closeThePeriodOfTheLastBackup(t *testing.T, restoreFlags func(older client.
 	if billed != 2 {
 		t.Errorf("the closed periods have %d invoices, want 2", billed)
 	}
-}
-
-func TestARestoredClusterAsksOnlyALedgerThatMayBeABackupForItsDiscards(t *testing.T) {
-	t.Parallel()
-	s, dir, postgres := start(t, cluster.Config{}), t.TempDir(), outside.StartPostgres(t)
-	conn, err := pgx.Connect(t.Context(), postgres.URL)
-	must(t, err)
-	exec := func(sql string) {
-		_, err := conn.Exec(t.Context(), sql)
-		must(t, err)
-	}
-	bill := func(from *site, name string, more ...string) *command {
-		database, err := url.Parse(postgres.URL)
-		must(t, err)
-		database.Path = name
-		return from.begin(append([]string{"sink", "postgres", "--name", name, "--url", database.String(), "--table", "invoices", "--prefix", "invoice/",
-			"--history", "--until", from.now().String()}, more...)...)
-	}
-	for _, name := range []string{"untouched", "loaded", "copied", "unsynced", "restarted"} {
-		exec("CREATE DATABASE " + name)
-		exec(fmt.Sprintf("ALTER DATABASE %s SET synchronous_commit = %t", name, name != "unsynced"))
-		bill(s, name).succeeds()
-	}
-	backup := s.begin("backup", "--to", dir, "--json").succeeds().TS
-	for _, name := range []string{"untouched", "loaded", "copied", "unsynced", "restarted"} {
-		bill(s, name).succeeds()
-	}
-	s.logUpToNow("log", dir, "--from", backup.String()).succeeds()
-	s.Stop()
-	r := start(t, cluster.Config{})
-	accept := "--accept-loss=" + r.begin("restore", "--from", dir, "--json").succeeds().Losses[0].ID
-	wantAsked := func(name string) {
-		refused := bill(r, name, accept)
-		refused.fails(1, "--discards-repeated")
-		bill(r, name, accept, "--discards-repeated", lastDiscard.FindStringSubmatch(refused.stderr())[1]).succeeds()
-	}
-
-	bill(r, "untouched", accept).succeeds()
-	wantAsked("unsynced")
-
-	exec("ALTER DATABASE copied RENAME TO original")
-	exec("CREATE DATABASE copied TEMPLATE original")
-	exec("ALTER DATABASE copied SET synchronous_commit = true")
-	wantAsked("copied")
-
-	config := conn.Config()
-	config.Database = "loaded"
-	must(t, conn.Close(t.Context()))
-	conn, err = pgx.ConnectConfig(t.Context(), config)
-	must(t, err)
-	exec(`CREATE TEMP TABLE dump AS TABLE loaded_progress; TRUNCATE loaded_progress; INSERT INTO loaded_progress TABLE dump`)
-	must(t, conn.Close(t.Context()))
-	wantAsked("loaded")
-
-	postgres.Crash()
-	postgres.Start()
-	wantAsked("restarted")
 }

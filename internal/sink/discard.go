@@ -159,9 +159,7 @@ func (d *discards) checkDiscardsKept(ctx context.Context, w Writer, p Progress) 
 		return p.Discarded, nil
 	}
 	question := questionOf(d.cfg.Consumer(), p)
-	if question.Discarded = new(p.Discarded); !p.NeverRestored { // Otherwise it does not matter what the cluster has forgotten.
-		question.Owned = p.owned()
-	}
+	question.Discarded, question.Owned = new(p.Discarded), p.owned()
 	err := d.source.ReportSink(ctx, question)
 	if repeated := d.cfg.DiscardsRepeated; repeated != nil && hasCode(err, client.SinkDiscardsLost) {
 		if *repeated > d.asOf {

@@ -38,8 +38,6 @@ type Progress struct {
 	Formerly string `json:"formerly,omitempty"`
 	// Discarded is when a commit last gave a change up. The cluster keeps it too, and so knows a backup from before.
 	Discarded client.Timestamp `json:"discarded,omitempty"`
-	// NeverRestored is set by a destination that can prove that it has kept every commit: it is no copy, and has not been set back.
-	NeverRestored bool `json:"-"`
 	// Renumbered rises when a destination with Needs.Numbered must begin a new sequence of numbers.
 	Renumbered uint64 `json:"renumbered,omitempty"`
 	// Unlogged identifies, by their CorrectedBy, discards that are committed but may not have been

@@ -6,9 +6,9 @@
 
 **Cause.** A restored cluster does not know of the last discards, so it took every ledger for a possible backup from before one.
 
-**Fix.** Only a database that was set back can have lost a discard, and PostgreSQL can prove that it was not. Each commit stores its own transaction's id in the progress, with the database's id and the start of the server.
-If the row's `xmin` and those two still agree, the sink does not ask what the cluster may have forgotten. A discard that the cluster does know of still refuses it.
-The proof is about this database. It says nothing of a copy that the sink has used meanwhile, and in which it may have closed other bills.
+**A fix that we undid.** PostgreSQL can prove that a database was not set back. Each commit stored its own transaction's id in the progress, with the database's id and the start of the server, and a sink whose row still agreed went on unasked.
+We had judged it harmless that this says nothing of a copy which the sink has used meanwhile. A tester of the fix moved billing to a copy, discarded a version there, restored the cluster, and fell back to the first database. A closed bill went from 0.00 to 9999899.00.
+So the refusal stays. Only the lost cluster knew which database was the latest.
 
 **Other proofs that we tried to find.**
 
@@ -18,7 +18,3 @@ The proof is about this database. It says nothing of a copy that the sink has us
 
 **Kafka has no such proof,** so `--topics-checked` stays. A broker that is set back [can keep its leader epoch](a-broker-lost-records-under-the-same-leader-epoch.md).
 Nor does it help that the topics have all that the cluster has: their readers may have been beyond the present end, and would skip the next records.
-
-**Cost.** One more field in the progress, which earlier builds ignore. A restart of PostgreSQL since the sink's last commit ends the proof.
-
-**Test.** `TestARestoredClusterAsksOnlyALedgerThatMayBeABackupForItsDiscards`.

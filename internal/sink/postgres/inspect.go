@@ -233,9 +233,8 @@ func (w *writer) checkPartitionUnused(ctx context.Context) error {
 
 // checkDeferred runs the deferred constraints while the transaction can still
 // be asked which rows break one. COMMIT would only fail, and take them along.
-// It leaves no savepoint open, since writtenBy does not hold in a subtransaction.
 func (w *writer) checkDeferred(ctx context.Context, letters []sink.DeadLetter) error {
-	_, err := w.conn.Exec(ctx, `SAVEPOINT deferred; SET CONSTRAINTS ALL IMMEDIATE; RELEASE deferred`)
+	_, err := w.conn.Exec(ctx, `SAVEPOINT deferred; SET CONSTRAINTS ALL IMMEDIATE`)
 	if timedOut(err) { // They run for all rows of the transaction at once.
 		return sink.TooSlow(timeoutSetting, err)
 	}
