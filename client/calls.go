@@ -78,8 +78,13 @@ func (c *Client) Ack(ctx context.Context, name string, ts Timestamp) error {
 	return c.ack(ctx, name, ts, nil)
 }
 
-func (c *Client) noteLoaded(name, history string) {
-	if at, _ := timeline.Parse(history); at.Loaded != 0 {
+func (c *Client) noteLoaded(name string, checkpoint *Checkpoint) {
+	if checkpoint.Partial {
+		c.partial.Store(name, checkpoint.TS)
+		return
+	}
+	c.partial.Delete(name)
+	if at, _ := timeline.Parse(checkpoint.History); at.Loaded != 0 {
 		c.loaded.Store(name, at.Loaded)
 	}
 }
@@ -87,8 +92,10 @@ func (c *Client) noteLoaded(name, history string) {
 func (c *Client) ack(ctx context.Context, name string, ts Timestamp, by *pb.SinkRun) error {
 	noted, _ := c.loaded.Load(name)
 	loaded, _ := noted.(Timestamp)
+	noted, _ = c.partial.Load(name)
+	lastPartial, loading := noted.(Timestamp)
 	return counted(func(deletions uint64) error {
-		_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Deletions: &deletions, By: by, Loaded: uint64(loaded)})
+		_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Deletions: &deletions, By: by, Loaded: uint64(loaded), Partial: loading && ts <= lastPartial})
 		return err
 	})
 }

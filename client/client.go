@@ -91,6 +91,7 @@ type Client struct {
 	plainDial bool     // cfg.Dial is ours.
 	traffic   sync.Map // A *traffic for each address.
 	loaded    sync.Map // For each consumer that has read a snapshot whole, the Timestamp that says so in its acknowledgements.
+	partial   sync.Map // For each that is amid one, the Timestamp of its last partial checkpoint.
 	ownConns  *semaphore.Weighted
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64

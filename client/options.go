@@ -140,6 +140,7 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 		SnapshotOnly:   o.Snapshot || o.Rolling,
 		Consumer:       o.Consumer,
 		Sink:           o.Sink,
+		KnowsLoaded:    true,
 		History:        o.History,
 		AcceptLoss:     o.AcceptLoss,
 	}

@@ -36,8 +36,8 @@ type Reader struct {
 	done        chan struct{}
 	nodes       atomic.Pointer[[]string]
 	reconnects  atomic.Int64
-	// noteLoaded, unless it is nil, awaits the history of the first whole checkpoint.
-	noteLoaded func(history string)
+	// noteLoaded, unless it is nil, is given each checkpoint up to the first whole one.
+	noteLoaded func(*Checkpoint)
 }
 
 // Read starts a feed, which lasts until ctx ends or the Reader is closed. It
@@ -63,8 +63,8 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 		relayed = &relay{hold: o.Relay, maxEarly: c.cfg.MaxEarlyChanges}
 	}
 	r := &Reader{order: o.Order, relayed: relayed != nil, place: at, batches: make(chan Batch, relayed.readAhead()), cancel: cancel, done: make(chan struct{})}
-	if o.Consumer != "" && !r.relayed {
-		r.noteLoaded = func(history string) { c.noteLoaded(o.Consumer, history) }
+	if o.Consumer != "" && !r.relayed && !o.Sink {
+		r.noteLoaded = func(at *Checkpoint) { c.noteLoaded(o.Consumer, at) }
 	}
 	f := &follower{reader: r, client: c, req: req, relay: relayed, retry: retrier{client: c}, silence: c.cfg.Silence}
 	conn, err := f.connect(ctx)
@@ -132,9 +132,10 @@ func (r *Reader) receive(ctx context.Context) (Batch, error) {
 			return Batch{}, r.err
 		}
 		r.place.begin(b)
-		if c := b.Checkpoint; c != nil && !c.Partial && r.noteLoaded != nil {
-			r.noteLoaded(c.History)
-			r.noteLoaded = nil
+		if c := b.Checkpoint; c != nil && r.noteLoaded != nil {
+			if r.noteLoaded(c); !c.Partial {
+				r.noteLoaded = nil
+			}
 		}
 		return b, nil
 	case <-ctx.Done():

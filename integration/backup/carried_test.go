@@ -113,6 +113,11 @@ func anAcknowledgement(s *site) func(*site, bool) {
 		if c, err := next.feed.Consumer(s.t.Context(), "reader"); err != nil || c.TS > acknowledged || lossless && c.TS != acknowledged {
 			s.t.Errorf("the reader had acknowledged %s, and is at %s (%v)", acknowledged, c.TS, err)
 		}
+		if lossless {
+			if _, err := s.feed.Read(s.t.Context(), client.Options{Consumer: "reader", Snapshot: true}); err == nil || !strings.Contains(err.Error(), "on to its standby") {
+				s.t.Errorf("a snapshot that the new cluster would not know of got %v", err)
+			}
+		}
 	}
 }
 

@@ -33,3 +33,5 @@ The history carries the proof so that the Python and Java readers, which send it
 **Cost.** A bare acknowledgement of such an early checkpoint no longer lets the name resume. The next checkpoint of the present does.
 
 The refusal now names the mark, so the checker is strict again: no confirmed acknowledgement may lie above the mark, and a snapshot must have been open late enough to have set it.
+
+A tester of this fix began a snapshot on a demoted cluster, and resumed by name on the promoted one, which had never heard of the mark. A cluster that has passed its names on now refuses them a new snapshot.

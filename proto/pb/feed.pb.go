@@ -246,8 +246,10 @@ type FeedRequest struct {
 	// Resumes a rolling snapshot: the last progress's resume. With it, snapshot_after is the
 	// last row received since that progress and since the last checkpoint, if there is one.
 	SnapshotResume string `protobuf:"bytes,43,opt,name=snapshot_resume,json=snapshotResume,proto3" json:"snapshot_resume,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller can parse the history of a checkpoint that follows a named snapshot.
+	KnowsLoaded   bool `protobuf:"varint,160,opt,name=knows_loaded,json=knowsLoaded,proto3" json:"knows_loaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -397,6 +399,13 @@ func (x *FeedRequest) GetSnapshotResume() string {
 		return x.SnapshotResume
 	}
 	return ""
+}
+
+func (x *FeedRequest) GetKnowsLoaded() bool {
+	if x != nil {
+		return x.KnowsLoaded
+	}
+	return false
 }
 
 // A FeedBatch's parts are in the order of its fields.
@@ -1463,7 +1472,9 @@ type FeedAckRequest struct {
 	// Set by a sink that owns its destination.
 	By *SinkRun `protobuf:"bytes,140,opt,name=by,proto3" json:"by,omitempty"`
 	// What the history of a checkpoint after the last row of a snapshot says of that snapshot, or 0.
-	Loaded        uint64 `protobuf:"varint,160,opt,name=loaded,proto3" json:"loaded,omitempty"`
+	Loaded uint64 `protobuf:"varint,160,opt,name=loaded,proto3" json:"loaded,omitempty"`
+	// The checkpoint was partial.
+	Partial       bool `protobuf:"varint,161,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1531,6 +1542,13 @@ func (x *FeedAckRequest) GetLoaded() uint64 {
 		return x.Loaded
 	}
 	return 0
+}
+
+func (x *FeedAckRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type FeedConsumerName struct {
@@ -1790,7 +1808,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xc9\x04\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xed\x04\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1810,7 +1828,8 @@ const file_feed_proto_rawDesc = "" +
 	"\vaccept_loss\x18) \x03(\tR\n" +
 	"acceptLoss\x12\x18\n" +
 	"\arolling\x18* \x01(\bR\arolling\x12'\n" +
-	"\x0fsnapshot_resume\x18+ \x01(\tR\x0esnapshotResumeB\a\n" +
+	"\x0fsnapshot_resume\x18+ \x01(\tR\x0esnapshotResume\x12\"\n" +
+	"\fknows_loaded\x18\xa0\x01 \x01(\bR\vknowsLoadedB\a\n" +
 	"\x05_fromB\b\n" +
 	"\x06_untilB\f\n" +
 	"\n" +
@@ -1902,13 +1921,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x04 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x12\n" +
 	"\x04kept\x18\x05 \x01(\bR\x04kept\x12\x1f\n" +
 	"\vaccept_loss\x18\x06 \x03(\tR\n" +
-	"acceptLoss\"\xa6\x01\n" +
+	"acceptLoss\"\xc1\x01\n" +
 	"\x0eFeedAckRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12!\n" +
 	"\tdeletions\x18\x03 \x01(\x04H\x00R\tdeletions\x88\x01\x01\x12&\n" +
 	"\x02by\x18\x8c\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x02by\x12\x17\n" +
-	"\x06loaded\x18\xa0\x01 \x01(\x04R\x06loadedB\f\n" +
+	"\x06loaded\x18\xa0\x01 \x01(\x04R\x06loaded\x12\x19\n" +
+	"\apartial\x18\xa1\x01 \x01(\bR\apartialB\f\n" +
 	"\n" +
 	"_deletions\"W\n" +
 	"\x10FeedConsumerName\x12\x12\n" +

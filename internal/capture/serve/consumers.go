@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/internal/version"
@@ -48,7 +49,7 @@ func (s *Server) askAbout(ctx context.Context, name string, ask func(context.Con
 	})
 }
 
-func (s *Server) ack(ctx context.Context, name string, ts, loaded timestamp.TS, by *pb.SinkRun, deletions *uint64) (c *pb.FeedConsumer, err error) {
+func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS, at timeline.Position, by *pb.SinkRun, deletions *uint64) (c *pb.FeedConsumer, err error) {
 	if by != nil {
 		if err := node.CheckConsumer(ctx, by.Name); err != nil {
 			return nil, err
@@ -62,7 +63,12 @@ func (s *Server) ack(ctx context.Context, name string, ts, loaded timestamp.TS, 
 		if ts > now {
 			return httpapi.BadRequest("ts (%s) is ahead of the oracle (%s)", ts, now)
 		}
-		hold, err := s.cfg.Control.AckBy(ctx, name, ts, loaded, by, deletions)
+		if at.Partial {
+			if err := s.markPartial(ctx, name, ts, deletions); err != nil {
+				return err
+			}
+		}
+		hold, err := s.cfg.Control.AckBy(ctx, name, ts, at.Loaded, by, deletions)
 		c = describeConsumer(hold, now)
 		return err
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -68,6 +69,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 		snapshotOnly:   m.GetSnapshotOnly() && !m.GetRolling(),
 		consumer:       m.GetConsumer(),
 		sink:           m.GetSink(),
+		earlierClient:  !m.GetKnowsLoaded(),
 		deletions:      m.Deletions,
 		acceptLoss:     m.GetAcceptLoss(),
 		forMerge:       len(metadata.ValueFromIncomingContext(stream.Context(), forMergeKey)) > 0,
@@ -259,7 +261,7 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 }
 
 func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {
-	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()), timestamp.TS(m.GetLoaded()), m.By, m.Deletions)
+	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()), timeline.Position{Loaded: timestamp.TS(m.GetLoaded()), Partial: m.GetPartial()}, m.By, m.Deletions)
 	return c, grpcError(err)
 }
 

@@ -209,7 +209,7 @@ func (s *Server) postAck(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	at, _ := timeline.Parse(history) // One that was given has been checked.
-	c, err := s.ack(r.Context(), r.PathValue("name"), ts, at.Loaded, nil, deletions)
+	c, err := s.ack(r.Context(), r.PathValue("name"), ts, at, nil, deletions)
 	if err == nil {
 		httpapi.WriteJSON(w, consumerJSON(c))
 	}

@@ -42,6 +42,8 @@ type request struct {
 	sink           bool
 	deletions      *uint64
 	acceptLoss     []string
+	// earlierClient is a Go client that parses histories to merge shards, and would refuse a loaded one.
+	earlierClient bool
 	// forEvidence is for a count that goes into a position, and so may overlap any loss.
 	forEvidence bool
 	// newConsumer says that the consumer has acknowledged nothing. It is set by admit.

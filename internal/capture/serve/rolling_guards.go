@@ -74,7 +74,7 @@ func (r *request) snapshotMark(hold *pb.Hold, now timestamp.TS) timestamp.TS {
 
 // withLoaded returns a checkpoint's history, with the proof that lets its acknowledgement clear the name's mark although it is not above that.
 func (f *feed) withLoaded(c *client.Checkpoint) string {
-	if c.Partial || c.TS > f.req.loaded || f.node.Version.Active() < version.Recorded {
+	if c.Partial || c.TS > f.req.loaded || f.req.earlierClient || f.node.Version.Active() < version.Recorded {
 		return c.History
 	}
 	p, err := timeline.Parse(c.History)
@@ -99,6 +99,15 @@ func (s *rolling) notePartial(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// markPartial comes before the acknowledgement of a partial checkpoint. The name lacks its feed's mark if it has been deleted meanwhile.
+func (s *Server) markPartial(ctx context.Context, name string, ts timestamp.TS, deletions *uint64) error {
+	hold, err := s.cfg.Control.Consumer(ctx, name)
+	if errors.Is(err, uplink.ErrNoConsumer) || err == nil && max(hold.Ts, hold.PartialThrough) < uint64(ts) {
+		_, err = s.cfg.Control.StartConsumer(ctx, name, ts, &pb.Claim{PartialThrough: uint64(ts)}, deletions)
+	}
+	return err
 }
 
 func snapshotUnfinished(h *pb.Hold) *httpapi.Error {

@@ -51,6 +51,9 @@ func TestANameAloneDoesNotResumeARollingSnapshot(t *testing.T) {
 		}
 		partial++
 		byName().names(409, "began a snapshot")
+		s.rangefeed(0, "consumer", "delete", "mirror")
+		s.must(feed.Ack(t.Context(), "mirror", c.TS))
+		byName().names(409, "began a snapshot")
 		must(feed.Read(t.Context(), client.Options{Consumer: "mirror", From: &c.TS})).Close()
 		must(feed.Read(t.Context(), client.Options{Consumer: "mirror", Rolling: true, Until: &c.TS})).Close()
 		lastAsked = client.Timestamp(s.now())
