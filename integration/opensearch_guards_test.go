@@ -102,7 +102,7 @@ func nestedGuards(t *testing.T, o openSearchSystem) {
 	must(t, o.call("DELETE", "/nested_true-storage", nil, nil))
 	for _, dynamic := range []string{"true", "false"} {
 		name := "nested_" + dynamic
-		o.putTemplate(t, name, `"mappings":{"dynamic_templates":[`+rule+`],"properties":{"value":{"dynamic":`+dynamic+`,"properties":{"stops":{"type":"nested"}}}}}`)
+		o.putTemplate(t, name, `"mappings":{"dynamic_templates":[`+rule+`],"properties":{"value":{"dynamic":`+dynamic+`,"properties":{"stops":{"type":"nested","include_in_parent":`+dynamic+`},"legs":{"type":"nested","include_in_root":true},"bids":{"type":"nested"}}}}}`)
 		must(t, takeOver(t, o.destination(t, name), "only").apply(10, put(10, "a", `{"stops":[{"city":"Fresno"}],"to":"Reno"}`)))
 		for _, query := range append(existenceOf("value.stops.city"), searchesOf("value.stops.*")...) {
 			o.expectFailures(t, name, `{"nested":{"path":"value.stops","query":`+query+`}}`)
@@ -200,4 +200,23 @@ func twoIndexes(t *testing.T, o openSearchSystem) {
 		t.Error("a count leaves an index out")
 	}
 	o.expectCounts(t, both, map[string]int{"Fresno": 2})
+}
+
+func patternsOfTwoNames(t *testing.T, o openSearchSystem) {
+	must(t, takeOver(t, o.destination(t, "echoed"), "only").apply(10, put(10, "a", `{"pickup":{"address":{"city":"Fresno"}},"a.b.c.d.e.f.g.h":"Fresno"}`)))
+	o.expectFailures(t, "echoed", searchesOf("value.*.address.city", "*.pickup.address.city", "*.g.h")...)
+}
+
+func newlyUnindexedFields(t *testing.T, o openSearchSystem) {
+	for name, condition := range map[string]string{
+		"newly_string": `"match":"card","match_mapping_type":"string"`, "newly_date": `"match_mapping_type":"date"`, "newly_regex": `"match_pattern":"regex","match":"^(?!x)card$"`,
+	} {
+		o.putTemplate(t, name, `"mappings":{"properties":{"value":{"type":"object","dynamic":true}},"dynamic_templates":[{"a":{`+condition+`,"mapping":{"type":"text","index":false}}}]}`)
+		first := `"4111"`
+		if name == "newly_date" {
+			first = `"1980-02-03"`
+		}
+		must(t, takeOver(t, o.destination(t, name), "only").apply(10, put(10, "a", `{"to":"Fresno","card":`+first+`}`), put(10, "b", `{"card":4222}`)))
+		o.expectCounts(t, name, map[string]int{"Fresno": 1, first: 0, "4222": 0})
+	}
 }

@@ -305,6 +305,8 @@ func TestOpenSearch(t *testing.T) {
 		"ResendMendsDocumentsThatWereReplaced":              resendOverReplaced,
 		"QuickCorrectionsLeaveNoLetter":                     quickCorrections,
 		"FirstWholeNumberCutsOffNoFraction":                 firstWholeNumber,
+		"PatternOfTwoNamesMeetsAGuard":                      patternsOfTwoNames,
+		"NewlyUnindexedFieldHasNoWords":                     newlyUnindexedFields,
 		"WidestTableLoads":                                  widestTable,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })

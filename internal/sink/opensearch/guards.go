@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -93,7 +94,15 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	return w.guard(ctx, unguarded)
+	before := maps.Clone(w.encoder.mappings)
+	if err := w.guard(ctx, unguarded); err != nil {
+		return err
+	}
+	// Only now is it certain which of the new fields are kept from searches.
+	return w.write(ctx, slices.DeleteFunc(slices.Clone(changes), func(c client.Change) bool {
+		t := w.d.set.Lookup(c.Key)
+		return unguarded[t] == nil || bytes.Equal(before[t.Name].appendWords(nil, t, c.Value), w.encoder.mappings[t.Name].appendWords(nil, t, c.Value))
+	}))
 }
 
 // findUnguarded returns the scalars that may need a guard, and whether dynamic templates will decide about any.
@@ -190,13 +199,28 @@ func (m mapping) nextGuard(scalar string) (fields map[string]object, dynamic boo
 			return m.guardOf(parent, scope), false
 		}
 		next := within(path, guardFields(scope, lastName(path), true))
-		next[path] = unindexed()
+		if next[path] = unindexed(); path == scalar {
+			maps.Copy(next, echoOf(path))
+		}
 		return withTarget(scope, next), false
 	}
 	if !off {
 		return nil, false // OpenSearch refuses a scalar in the place of an object.
 	}
 	return m.guardOf(scalar, scope), false
+}
+
+// echoOf returns a further field of a scalar's guard, with the objects above it. It ends in the scalar's path, as a pattern such as "*.address.city" does.
+func echoOf(scalar string) map[string]object {
+	if depth := strings.Count(scalar, "."); depth < 2 || depth > maxGuardedDepth/2 {
+		return nil
+	}
+	echo, fields := "@path"+strings.TrimPrefix(scalar, "value"), map[string]object{}
+	for path := range pathsTo(echo) {
+		fields[path] = object{}
+	}
+	fields[echo] = guardFields("", "", false)[patternGuard]
+	return within(scalar, fields)
 }
 
 // guardOf is nextGuard for an object that the mapping has.

@@ -93,6 +93,8 @@ type field struct {
 	Meta       map[string]string
 	Enabled    *bool
 	Index      *bool
+	InParent   bool `json:"include_in_parent"`
+	InRoot     bool `json:"include_in_root"`
 	Dynamic    string
 	Properties map[string]json.RawMessage
 
@@ -211,6 +213,12 @@ func (f field) restated() object {
 	same := object{}
 	if f.Type == "nested" {
 		same["type"] = f.Type
+	}
+	if f.InParent {
+		same["include_in_parent"] = true
+	}
+	if f.InRoot {
+		same["include_in_root"] = true
 	}
 	if f.Enabled != nil {
 		same["enabled"] = *f.Enabled
