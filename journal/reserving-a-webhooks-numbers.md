@@ -8,6 +8,8 @@ Every report of an owner has that condition, so a copy that fails it does not su
 The outbox records that a commit is reserved before it is posted. So at a new stream, a reserved commit is repeated in the old one, where the endpoint can skip it, and any other moves to the new one, since its numbers may be another copy's.
 A stream's first commit may follow any id. A successor that finds it unreserved therefore gives the stream another name.
 
+**A wrong guess.** At first the periodic reports repeated a first commit as it was. One that a paused sink sent on waking then registered the stream again after its deletion. The test of that race passed twice, and failed three times of three under load. Now only the announcement may begin a stream.
+
 These options were weighed, and not built.
 
 | Option | Why not |

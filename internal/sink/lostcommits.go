@@ -38,7 +38,7 @@ func measure(length uint64, committed bool) uint64 {
 
 // announce reports a commit. It skips an instance's first commit, which has no records, and comes before the
 // instance owns the destination.
-func (g *lossGuard) announce(ctx context.Context, length uint64) error {
+func (g *lossGuard) announce(ctx context.Context, length uint64, numbered *client.SinkCommit) error {
 	if !g.owner.claimed {
 		return nil
 	}
@@ -46,7 +46,9 @@ func (g *lossGuard) announce(ctx context.Context, length uint64) error {
 	defer cancel()
 	g.announcedLength = length
 	g.reporter.noteLength(measure(length, false))
-	if err := g.reporter.send(ctx); err != nil {
+	report := g.reporter.next()
+	report.Commit = numbered
+	if err := g.reporter.deliver(ctx, report); err != nil {
 		return fmt.Errorf("tell the cluster of a commit: %w", err)
 	}
 	return nil

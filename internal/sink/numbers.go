@@ -52,17 +52,20 @@ func (g *numberGuard) probe(ctx context.Context, w Writer) error {
 	return nil
 }
 
-// noteCommit must come before the reports say that this instance owns the progress.
-func (g *numberGuard) noteCommit(w Writer) {
-	if poster, ok := w.(Poster); ok {
-		g.reporter.noteCommit(poster.Stored())
+// noteCommit must come before the reports say that this instance owns the progress. It returns nil unless w numbers its events.
+func (g *numberGuard) noteCommit(w Writer) *client.SinkCommit {
+	poster, ok := w.(Poster)
+	if !ok {
+		return nil
 	}
+	commit, length := poster.Stored()
+	g.reporter.noteCommit(commit, length)
+	return &commit
 }
 
 // announce is Session.Announce. Readers of numbered events must not get a commit that the cluster has turned away.
 func (g *numberGuard) announce(ctx context.Context, w Writer, length uint64) error {
-	g.noteCommit(w)
-	err := g.lossGuard.announce(ctx, length)
+	err := g.lossGuard.announce(ctx, length, g.noteCommit(w))
 	_, refused := errors.AsType[*client.RefusedError](err)
 	switch {
 	case !g.needs.Numbered && refused: // Holding the name deals with it.

@@ -90,10 +90,12 @@ func (r *reporter) noteLength(length uint64) {
 	r.report.Length = &length
 }
 
-// noteCommit makes each report from now on depend on the cluster's taking that commit.
+// noteCommit makes each report from now on depend on the cluster's taking that commit. None of them may begin a
+// sequence of numbers, since one that is held up would do so again after the cluster has forgotten that sequence.
 func (r *reporter) noteCommit(commit client.SinkCommit, length uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	commit.After = cmp.Or(commit.After, commit.ID)
 	r.report.Commit, r.report.Length = &commit, &length
 }
 

@@ -86,3 +86,11 @@ func TestHourlySinkThatIsRestartedStillCommitsEveryHour(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPeriodicReportBeginsASequenceOfNumbers(t *testing.T) {
+	r := newReporter(nil, testConfig(), Needs{Numbered: true}, "process")
+	r.noteCommit(client.SinkCommit{ID: "first"}, 2)
+	if got := r.next().Commit; got.After != "first" {
+		t.Errorf("the report has %+v", got)
+	}
+}
