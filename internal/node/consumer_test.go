@@ -48,7 +48,7 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 	interval, ack := fmt.Sprintf("from=%s&until=%s", from, until), fmt.Sprintf(`{"ts":"%s"}`, until)
 	snapshot := fmt.Sprintf("snapshot=true&from=%s&until=%[1]s", until)
 	// Anybody can write a rolling snapshot's position, and this one claims all keys.
-	madeUp := &pb.FeedResume{Ts: uint64(from), Since: uint64(from), Until: uint64(until), Left: pb.BoundsOf(span.Set{})}
+	madeUp := &pb.FeedResume{Ts: uint64(from), Since: uint64(from), Until: uint64(until - 1), Left: pb.BoundsOf(span.Set{})}
 	madeUp.Keys = xxhash.Sum64String(string(timeline.KeysOf(span.Prefixes([]byte("load/")), client.Partition{})))
 	rolling := "snapshot=rolling&" + interval + "&snapshot_resume=" + madeUp.Text()
 	if code, reply := c.as(t, certs.Admin, "ada").do(capture, "POST /v1/consumers/billing-secret/ack", ack); code != http.StatusOK {
