@@ -149,6 +149,15 @@ func TestAFirstLoadGoesOnAfterARecoveryOfRanges(test *testing.T) {
 	for _, n := range l.Stores[1:] {
 		must(t, n.WaitHealthy(t.Context()))
 	}
+	eventually(t, "control to hear the surviving store", func() error {
+		status, err := l.admin(test).Status(t.Context())
+		for _, store := range status.Stores {
+			if store.Address == l.Stores[0].Addr() && store.State != "up" {
+				return errors.New("it is " + store.State)
+			}
+		}
+		return err
+	})
 	rangefeed("recover", "ranges", "--lost", id(l.Stores[1])+","+id(l.Stores[2]), "--confirm")
 	rangefeed("kv", "get", t.invoice(2)) // Its deletion is lost.
 	_, err = l.feed.Audit(t.Context(), 0, l.now(t), client.Keys{})

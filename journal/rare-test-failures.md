@@ -99,3 +99,13 @@ Both failed while two more runs of OpenSearch's tests shared the cores.
 Go 1.26 prints `t.Log` and `t.Error` alike, and a `*testing.T` cannot be wrapped where callers need that type. So what a marked test may call writes through `internal/lab/note`, which prints no file and line, and a test of the sources keeps it so.
 
 Three marks failed under the new rule. Two had found their symptom only in a log that was printed afterwards, and one had a second symptom of the same bug.
+
+## A second run at a load average of 400
+
+- A webhook reused a number. That was [a real bug](reserving-a-webhooks-numbers.md), and is fixed.
+- `TestAFirstLoadGoesOnAfterARecoveryOfRanges` began its recovery before the surviving store was back. It now waits for that.
+- Python's burst of 150 updates in two phases had committed 142 when its time ran out.
+- Java's example could not finish a handshake within 3 s, and Kubernetes' controllers made no pods in time.
+- A Python reader had every change, but only one of the two reconnections that its test requires. We suppose that it stalled through a pause.
+
+The last three items were not changed.
