@@ -152,7 +152,7 @@ func TestAFirstLoadGoesOnAfterARecoveryOfRanges(test *testing.T) {
 	eventually(t, "control to hear the surviving store", func() error {
 		status, err := l.admin(test).Status(t.Context())
 		for _, store := range status.Stores {
-			if store.Address == l.Stores[0].Addr() && store.State != "active" {
+			if store.Address == l.Stores[0].Addr() && !store.Up {
 				return errors.New("it is " + store.State)
 			}
 		}
