@@ -41,7 +41,7 @@ test:
 # This test sleeps for eleven minutes, so it runs beside the others.
 SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
 # These judge real time while they fill some cores, so each runs alone.
-HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$|^TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint$$
+HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$|^TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint$$|^TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn$$
 
 test-integration:
 	integration/fetch.sh
@@ -60,7 +60,7 @@ test-faults:
 
 # The outside systems fill the cores, and some heavy tests judge time.
 test-outside-then-heavy:
-	go test -tags integration -timeout 45m $$(go list -tags integration ./integration/... | grep -v '/faults$$'); \
+	go test -tags integration -timeout 45m -skip '$(HUNGRY)' $$(go list -tags integration ./integration/... | grep -v '/faults$$'); \
 		outside=$$?; $(MAKE) -k test-heavy test-more-seeds test-tutorial && exit $$outside
 
 test-tutorial:
@@ -75,7 +75,7 @@ test-more-seeds:
 
 # These need the cores to themselves.
 test-overload:
-	go test -tags integration -run '$(HUNGRY)' ./internal/lab/hostile
+	go test -tags integration -p 1 -run '$(HUNGRY)' ./internal/lab/hostile ./integration/writers
 	go test -tags overload -timeout 30m -v ./internal/lab/surge
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.

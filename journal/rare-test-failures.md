@@ -108,4 +108,5 @@ Three marks failed under the new rule. Two had found their symptom only in a log
 - Java's example could not finish a handshake within 3 s, and Kubernetes' controllers made no pods in time.
 - A Python reader had every change, but only one of the two reconnections that its test requires. We suppose that it stalled through a pause.
 
-The last three items were not changed.
+The burst failed again with only the rest of CI beside it, at a load average of 140: Java had made 409 of its 600 commits of one key in two minutes. We have not shown whether each was merely slow, or whether tries that outlast their turn of 250 ms made each other lose.
+That test keeps its limits and its load, and now has the cores to itself. The last two items were not changed.
