@@ -41,7 +41,8 @@ test:
 # This test sleeps for eleven minutes, so it runs beside the others.
 SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
 # These judge real time while they fill some cores, so each runs alone.
-HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$|^TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint$$|^TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn$$
+HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$|^TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint$$|^TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn$$|^TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint$$
+HUNGRY_FAULTS := ^TestPromisesHold$$/^hostile_writers$$
 
 test-integration:
 	integration/fetch.sh
@@ -56,7 +57,7 @@ test-awake:
 	$(MAKE) -k -j4 test-faults test-outside-then-heavy
 
 test-faults:
-	go test -tags integration -timeout 45m ./integration/faults
+	go test -tags integration -timeout 45m -skip '$(HUNGRY_FAULTS)' ./integration/faults
 
 # The outside systems fill the cores, and some heavy tests judge time.
 test-outside-then-heavy:
@@ -76,6 +77,7 @@ test-more-seeds:
 # These need the cores to themselves.
 test-overload:
 	go test -tags integration -p 1 -run '$(HUNGRY)' ./internal/lab/hostile ./integration/writers
+	go test -tags integration -run '$(HUNGRY_FAULTS)' ./integration/faults
 	go test -tags overload -timeout 30m -v ./internal/lab/surge
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.
