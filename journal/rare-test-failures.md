@@ -110,3 +110,7 @@ Three marks failed under the new rule. Two had found their symptom only in a log
 
 The burst failed again with only the rest of CI beside it, at a load average of 140: Java had made 409 of its 600 commits of one key in two minutes. We have not shown whether each was merely slow, or whether tries that outlast their turn of 250 ms made each other lose.
 That test keeps its limits and its load, and now has the cores to itself. The last two items were not changed.
+
+In that same run, `TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint` saw a checkpoint of 2.13 s, and `TestPromisesHold/hostile_writers` one of 9.8 s. No answer was wrong.
+We replayed the latter's seed on six clusters at once, three of this build and three of `8ca7be39`. All six broke `no-writer-holds`, at 3.7 to 7.1 s and at 6.4 to 8.2 s. So promise 12 does not hold against these writers on crowded cores, and that is not new.
+Both tests keep their limits and seeds, and now run alone. That is no fix, so the known issues list it.
