@@ -18,3 +18,5 @@ So the refusal stays. Only the lost cluster knew which database was the latest.
 
 **Kafka has no such proof,** so `--topics-checked` stays. A broker that is set back [can keep its leader epoch](a-broker-lost-records-under-the-same-leader-epoch.md).
 Nor does it help that the topics have all that the cluster has: their readers may have been beyond the present end, and would skip the next records.
+
+This is still open, and has no marked test.
