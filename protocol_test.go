@@ -44,8 +44,10 @@ var gated = map[string]string{
 	"PushResponse.Status.held":     "store/replica/scheduler.go",
 	"RosterRecord.seen_set_back":   "control/witness.go",
 	"SinkReport.commit":            "capture/serve/consumers.go",
+	"SinkReport.discards":          "capture/serve/consumers.go",
 	"SinkReport.given_up":          "capture/serve/consumers.go",
 	"SinkReport.load_began":        "capture/serve/consumers.go",
+	"SinksRecord.deleted":          "capture/serve/consumers.go",
 	"SinksRecord.passed_on":        "backup/demote.go",
 	"SnapshotHeader.need":          "store/replica/follower_room.go",
 	"StandbyRecord.cut_back":       "backup/cut_back.go",
@@ -58,6 +60,7 @@ var gated = map[string]string{
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.
 var ofClients = []string{
 	"FeedAckRequest.loaded", "FeedAckRequest.partial", "FeedBatch.lost_ranges",
+	"FeedNowResponse.recovered",
 	"FeedNowRequest.timelines", "FeedNowResponse.timelines", "FeedRequest.knows_loaded", "FeedResume.recovered",
 }
 
@@ -81,7 +84,9 @@ var early = map[string]string{
 	"JoinRequest.copied":            "see RosterRecord.copied_start",
 	"Lineage.forgotten":             "after a recovery or a restore, a repeated id commits twice",
 	"Lineage.sinks_unknown_until":   "a restored cluster vouches for destinations that it knows nothing of",
+	"Loss.of_copy":                  "after accept-copy, a capture node replays commits that the stores lack",
 	"Notice.open":                   "see Greeting.lost_timelines",
+	"PeerStats.needed":              "a commit passes for settled although an accepted copy of a store may lack it",
 	"RestoreRecord.copied_at":       "a copy of a standby is promoted beside its original",
 	"RestoreRecord.heeds_copies":    "see RestoreRecord.copied_at",
 	"RosterRecord.copied_start":     "a backup that is started as a move loses commits, and declares nothing",

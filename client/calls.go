@@ -73,12 +73,17 @@ func (c *Client) Audit(ctx context.Context, from, until Timestamp, keys Keys) (S
 
 // Ack records that the named consumer is done with everything at or below ts,
 // and creates it if it is new. The history above ts is kept for it, up to
-// control's --max-hold. An Ack below an earlier one changes nothing.
+// control's --max-hold. An Ack below an earlier one changes nothing. Nor does
+// one of [Reader.Checkpoint], while the consumer's snapshot has passed none.
 func (c *Client) Ack(ctx context.Context, name string, ts Timestamp) error {
+	if began, _ := c.unloaded.Load(name); began == ts {
+		return nil // The name is held there already, and the cluster would take this for the end of its rows.
+	}
 	return c.ack(ctx, name, ts, nil)
 }
 
 func (c *Client) noteLoaded(name string, checkpoint *Checkpoint) {
+	c.unloaded.Delete(name)
 	if checkpoint.Partial {
 		c.partial.Store(name, checkpoint.TS)
 		return
@@ -149,6 +154,8 @@ func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
 	})
 	if _, unknown := errors.AsType[*nodeError](err); unknown {
 		return fmt.Errorf("%w: the deletion of %q may have happened, or may still happen: %s", cmp.Or(ctx.Err(), ErrUnavailable), name, err.Error())
+	} else if err == nil || errors.Is(err, ErrNoConsumer) {
+		c.unloaded.Delete(name)
 	}
 	return naming(name, err)
 }

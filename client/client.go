@@ -92,6 +92,7 @@ type Client struct {
 	traffic   sync.Map // A *traffic for each address.
 	loaded    sync.Map // For each consumer that has read a snapshot whole, the Timestamp that says so in its acknowledgements.
 	partial   sync.Map // For each that is amid one, the Timestamp of its last partial checkpoint.
+	unloaded  sync.Map // For each whose snapshot has passed no checkpoint, the Timestamp at which that began.
 	ownConns  *semaphore.Weighted
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64

@@ -109,7 +109,7 @@ func items[T any](ctx context.Context, r *Reader, split func(Batch, func(T) bool
 			if !split(b, func(item T) bool { return yield(item, nil) }) {
 				return
 			}
-			r.place.pass(b)
+			r.passCheckpoint(b)
 		}
 	}
 }

@@ -43,6 +43,13 @@ func (c *Client) tryFeed(ctx context.Context, req *pb.FeedRequest) error {
 	return err
 }
 
+// Recovered returns the end of the last loss of ranges that the cluster remembers, even below the horizon, or zero.
+// A copy that was begun before then may have changes that the store has lost.
+func (c *Client) Recovered(ctx context.Context) (Timestamp, error) {
+	reply, err := call(ctx, c, pb.FeedClient.Now, &pb.FeedNowRequest{})
+	return Timestamp(reply.GetRecovered()), err
+}
+
 // AcceptedLosses returns those of Config.AcceptLoss that a feed or an audit of the changes above from and at or below until overlaps.
 // A program can record them beside what it has worked out from that interval.
 func (c *Client) AcceptedLosses(ctx context.Context, from, until Timestamp, keys Keys) ([]Loss, error) {

@@ -75,6 +75,9 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	r.from, at.tally.checkpoint, at.history = conn.from, conn.from, conn.history
 	f.lineage = at.lineage()
 	r.newConsumer, f.lineage.tally.maxEarly = conn.newConsumer, relayed.earlyChanges()
+	if r.noteLoaded != nil && (o.Snapshot || o.Rolling) {
+		c.unloaded.Store(o.Consumer, r.from)
+	}
 	if r.newConsumer && !o.Sink {
 		c.cfg.Log.Warn("this consumer is new, and has acknowledged nothing yet; if its name is misspelt, remove it with `rangefeed consumer delete`",
 			"consumer", o.Consumer, "from", r.from)
@@ -132,11 +135,6 @@ func (r *Reader) receive(ctx context.Context) (Batch, error) {
 			return Batch{}, r.err
 		}
 		r.place.begin(b)
-		if c := b.Checkpoint; c != nil && r.noteLoaded != nil {
-			if r.noteLoaded(c); !c.Partial {
-				r.noteLoaded = nil
-			}
-		}
 		return b, nil
 	case <-ctx.Done():
 		return Batch{}, causeOf(ctx)
@@ -147,7 +145,17 @@ func (r *Reader) pass(b Batch) {
 	if !r.relayed {
 		r.place.giveAll(b)
 	}
+	r.passCheckpoint(b)
+}
+
+// passCheckpoint follows the last row or change that the caller is given of b.
+func (r *Reader) passCheckpoint(b Batch) {
 	r.place.pass(b)
+	if c := b.Checkpoint; c != nil && r.noteLoaded != nil {
+		if r.noteLoaded(c); !c.Partial {
+			r.noteLoaded = nil
+		}
+	}
 }
 
 // From returns the feed's starting point.

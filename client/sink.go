@@ -69,6 +69,8 @@ type SinkReport struct {
 	Discarded *Timestamp
 	// GivenUp is how many changes it had given up by then. A question that has fewer, and no Discarded, is refused likewise.
 	GivenUp *uint64
+	// Discards says which those were.
+	Discards *SinkDiscards
 	// Owned is, in a question, when the destination's last owner started. A cluster that has been restored or recovered
 	// since then refuses any Length, and a Discarded from before that.
 	Owned *Timestamp
@@ -127,13 +129,34 @@ func (c *Client) AckAsSink(ctx context.Context, name string, ts Timestamp, as Si
 	return c.ack(ctx, name, ts, &pb.SinkRun{Name: as.Name, Destination: as.Destination, Started: uint64(as.Started), Place: as.Place})
 }
 
+// SinkDiscards stand for the versions that a destination had given up by some time. A question with an earlier time than the
+// cluster knows, and no Discarded, is refused unless some of its Orders make up the difference between the two digests.
+type SinkDiscards struct {
+	By Timestamp
+	// Digest is the exclusive or of the SHA-256 of each KEY@TS.
+	Digest []byte
+	// Orders has, in a question, such a hash of each version that the user has named. If there are over 192, none is sent.
+	Orders [][]byte
+}
+
+func (d *SinkDiscards) encode() *pb.SinkDiscards {
+	if d == nil {
+		return nil
+	}
+	encoded := &pb.SinkDiscards{By: uint64(d.By), Digest: d.Digest}
+	if len(d.Orders) <= pb.MaxSinkOrders {
+		encoded.Orders = d.Orders
+	}
+	return encoded
+}
+
 // ReportSink shows a sink's state in the cluster's status, web page and
 // metrics. DeleteConsumer removes it.
 func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	report := &pb.SinkReport{
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
 		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
-		Length: r.Length, GivenUp: r.GivenUp, Owned: (*uint64)(r.Owned),
+		Length: r.Length, GivenUp: r.GivenUp, Discards: r.Discards.encode(), Owned: (*uint64)(r.Owned),
 		Place: r.Place, LoadBegan: (*uint64)(r.LoadBegan),
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {

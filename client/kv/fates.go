@@ -2,6 +2,7 @@ package kv
 
 import (
 	"math"
+	"strings"
 	"sync"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -11,6 +12,9 @@ import (
 // fatesKept is well over the number of fates that the stock client remembers.
 const fatesKept = 4 * txnlock.ResolvedCacheSize
 
+// forgottenText is in a store's answer about a transaction whose record may have been collected.
+const forgottenText = "outcome is no longer known"
+
 // fates are the latest outcomes that the stock client has been told of. It remembers them by start timestamp
 // alone, and panics if two calls bring different ones. Any writer can cause that, by giving one start two primaries.
 type fates struct {
@@ -19,12 +23,15 @@ type fates struct {
 }
 
 // screen turns a status that contradicts an earlier one into that of a lock to wait for. The stores soon end that lock.
+// It does the same if a lock that a call has met has a forgotten outcome, or the call would fail with another's error.
 //
 // The stock client always sets VerifyIsPrimary. Any other request is the caller's own, which may be about
 // a secondary. Its answer is not remembered, and is passed on as the store gave it.
+// GetTxnStatus, whose caller wants the outcome itself, always sets RollbackIfNotExist.
 func (f *fates) screen(req *kvrpcpb.CheckTxnStatusRequest, status *kvrpcpb.CheckTxnStatusResponse) {
 	ended := status.RegionError == nil && status.Error == nil && status.LockTtl == 0
-	if req.VerifyIsPrimary && ended && !f.agree(req.LockTs, status.CommitVersion) {
+	metForgotten := !req.RollbackIfNotExist && req.CallerStartTs > req.LockTs && strings.Contains(status.Error.GetAbort(), forgottenText)
+	if req.VerifyIsPrimary && (metForgotten || ended && !f.agree(req.LockTs, status.CommitVersion)) {
 		*status = kvrpcpb.CheckTxnStatusResponse{LockTtl: math.MaxUint32}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -52,44 +53,53 @@ func TestAGateHoldsCallsBackOnlyWhileTheProcessIsBusy(t *testing.T) {
 }
 
 func TestCallsThatWaitDoNotStopTheOthersOfABusyProcess(t *testing.T) {
-	const places, callers, lasting = 16, 32, 10 * time.Second
 	for name, c := range map[string]struct{ tick, call, stuck time.Duration }{
 		"stuck for good":                 {0, 5 * time.Millisecond, time.Hour},
 		"stuck for good, slow scheduler": {100 * time.Millisecond, 400 * time.Millisecond, time.Hour},
 		"stuck anew":                     {0, 5 * time.Millisecond, 2 * time.Second},
 		"stuck anew, slow scheduler":     {100 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), lasting)
-			defer cancel()
-			g := gateOf(places, func() bool {
-				time.Sleep(c.tick)
-				return true
-			})
-			var all sync.WaitGroup
-			call := func(takes time.Duration, ended *atomic.Int64) {
-				for place, err := g.enter(ctx); err == nil; place, err = g.enter(ctx) {
-					sleep.For(ctx, takes)
-					g.leave(place)
-					ended.Add(1)
+		for where, setbacks := range map[string]bool{"at a dead range": true, "in their own code": false} {
+			t.Run(name+", "+where, func(t *testing.T) {
+				if !setbacks && c.tick > 0 && knownbug.Expected(t, "In a Go process whose cores are busy, transactions that wait in your own code hold up new ones", "would have with none stuck") {
+					return
 				}
-			}
-			var ended atomic.Int64
-			all.Go(func() {
-				for sleep.For(ctx, busyPause) {
-					g.noteSetback()
-				}
+				synctest.Test(t, func(t *testing.T) { waitBesideOthers(t, c.tick, c.call, c.stuck, setbacks) })
 			})
-			for range callers {
-				all.Go(func() { call(c.stuck, new(atomic.Int64)) })
-				all.Go(func() { call(c.call, &ended) })
-			}
-			all.Wait()
-			time.Sleep(time.Second)
-			if alone := int64(places * lasting / c.call); ended.Load() < alone/2 {
-				t.Errorf("%s: %d calls have ended, and %d would have with none stuck", name, ended.Load(), alone)
-			}
-		})
+		}
+	}
+}
+
+func waitBesideOthers(t *testing.T, tick, brief, stuck time.Duration, setbacks bool) {
+	const places, callers, lasting = 16, 32, 10 * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), lasting)
+	defer cancel()
+	g := gateOf(places, func() bool {
+		time.Sleep(tick)
+		return true
+	})
+	var all sync.WaitGroup
+	call := func(takes time.Duration, ended *atomic.Int64) {
+		for place, err := g.enter(ctx); err == nil; place, err = g.enter(ctx) {
+			sleep.For(ctx, takes)
+			g.leave(place)
+			ended.Add(1)
+		}
+	}
+	var ended atomic.Int64
+	all.Go(func() {
+		for setbacks && sleep.For(ctx, busyPause) {
+			g.noteSetback()
+		}
+	})
+	for range callers {
+		all.Go(func() { call(stuck, new(atomic.Int64)) })
+		all.Go(func() { call(brief, &ended) })
+	}
+	all.Wait()
+	time.Sleep(time.Second)
+	if alone := int64(places * lasting / brief); ended.Load() < alone/2 {
+		t.Errorf("%d calls have ended, and %d would have with none stuck", ended.Load(), alone)
 	}
 }
 

@@ -2,7 +2,9 @@ package kv
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,25 +17,25 @@ import (
 )
 
 // A ForgottenError from [Txn.Once] says that a restore or a recovery keeps the cluster from telling whether the request
-// has been applied. If its Commit is zero and you know that the request is new, you may go on with the transaction.
+// has been applied. If its Commit is zero and you know that the request is new, call [Txn.AssumeNew] and go on.
+// Otherwise abandon the transaction, and send its other requests in another.
 type ForgottenError = sequence.ForgottenError
 
 // Once keeps a transaction from being applied twice. Give it a key that names the request and is used for nothing else.
 // If a transaction with that key has committed, Once returns its commit timestamp, and this one should be abandoned: Commit refuses its writes.
-// Otherwise it returns zero, and at most one of the transactions that were told so can commit.
+// Otherwise it returns zero, and at most one of the transactions that were told so can commit. If this one then asks for the key again, it gets [ErrClaimed].
+// If it could not tell, Commit refuses the transaction, which might record the key of a request that you have left out.
 //
 // The key is only locked, so it shows in no scan and no feed. The stores remember it for as long as they keep history.
 //
 // Once can tell that a key was used for another request only if the transaction has already written,
 // and has neither read nor locked a key. It then takes those writes for the request. Otherwise use [Txn.OnceFor].
 func (t *Txn) Once(ctx context.Context, key []byte) (Timestamp, error) {
-	if request := t.writesAsRequest(); request != nil {
-		return t.OnceFor(ctx, key, request)
-	}
-	return t.claim(ctx, key)
+	return t.once(ctx, key, t.writesAsRequest())
 }
 
-// claim locks a request's key, unless that has committed. A second commit would outlast the record of what the key was used for.
+// claim locks a request's key, unless that has committed. A second commit would outlast the record of what the key was used for,
+// and a restored cluster would take it for a new use.
 func (t *Txn) claim(ctx context.Context, key []byte) (Timestamp, error) {
 	untouched := t.mutations[string(key)] == nil
 	if err := t.Lock(key); err != nil {
@@ -42,12 +44,39 @@ func (t *Txn) claim(ctx context.Context, key []byte) (Timestamp, error) {
 	told, doubt := t.findCommit(ctx, key)
 	first, err := onRecord(told, doubt)
 	if err == nil {
-		t.repeats, t.isNew = max(t.repeats, told), t.isNew || first == 0
+		t.repeats, t.isNew = max(t.repeats, first), t.isNew || first == 0
 	}
-	if told != 0 && untouched {
+	if (first != 0 || err != nil) && untouched {
 		delete(t.mutations, string(key))
 	}
+	delete(t.unanswered, string(key))
+	if first == 0 && doubt != nil {
+		if t.unanswered == nil {
+			t.unanswered = map[string]error{}
+		}
+		t.unanswered[string(key)] = doubt
+	}
 	return told, doubt
+}
+
+// AssumeNew lets the transaction commit although [Txn.Once] has returned a [*ForgottenError] for key. Call it only if you know
+// that the request has never been applied, and apply it in this transaction. It fails if the key is on record.
+func (t *Txn) AssumeNew(key []byte) error {
+	if _, doubted := errors.AsType[*ForgottenError](t.unanswered[string(key)]); !doubted {
+		return fmt.Errorf("%.64q is on record, or Once has not doubted it: give each new request its own key, and call Once for it first", key)
+	}
+	delete(t.unanswered, string(key))
+	return nil
+}
+
+// refuseUnanswered keeps a transaction from committing while nothing says whether it applies one of its requests.
+func (t *Txn) refuseUnanswered() error {
+	if len(t.unanswered) == 0 {
+		return nil
+	}
+	key := slices.Min(slices.Collect(maps.Keys(t.unanswered)))
+	return fmt.Errorf("nothing was written, since Once could not tell whether %.64q has committed: begin another transaction without that request, "+
+		"or call AssumeNew after a ForgottenError if you know that it is new. The cause: %w", key, t.unanswered[key])
 }
 
 // refuseRepeat keeps a transaction from writing if all that it is for has been applied.
@@ -78,7 +107,7 @@ func (t *Txn) findCommit(ctx context.Context, key []byte) (Timestamp, error) {
 		return 0, tikverr.ExtractKeyErr(found.Error)
 	}
 	if len(found.Locks) == 0 {
-		told, doubt := firstCommit(courier, key)
+		told, doubt := firstCommit(courier, key, t.probeFor(key))
 		first, _ := onRecord(told, doubt)
 		t.heardOf = max(t.heardOf, first)
 		return told, doubt
@@ -90,12 +119,22 @@ func (t *Txn) findCommit(ctx context.Context, key []byte) (Timestamp, error) {
 	return 0, tikverr.NewErrWriteConflictWithArgs(uint64(t.Start()), lock.TxnID, 0, key, kvrpcpb.WriteConflict_Optimistic)
 }
 
-// firstCommit returns the oldest commit that is remembered for a key, or zero. No read shows a commit that only
-// locked its key, but a conflict does. So it sends a prewrite that takes no lock, with the oldest start of all.
-func firstCommit(courier *courier, key []byte) (Timestamp, error) {
+// probeFor passes over expired commits only for a key that is known to have been used again, and for the keys below it.
+func (t *Txn) probeFor(key []byte) uint64 {
+	for _, reused := range t.usedAgain {
+		if strings.HasPrefix(string(key)+"/", reused) {
+			return sequence.ProbeStart
+		}
+	}
+	return sequence.ProbeFirst
+}
+
+// firstCommit returns the commit that is remembered for a key, or zero. No read shows a commit that only
+// locked its key, but a conflict does. So it sends a prewrite that takes no lock, with a start below all commits.
+func firstCommit(courier *courier, key []byte, start uint64) (Timestamp, error) {
 	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
 		return tikvrpc.NewRequest(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
-			StartVersion: sequence.ProbeStart, MinCommitTs: sequence.ProbeStart + 1,
+			StartVersion: start, MinCommitTs: start + 1,
 			PrimaryLock: key, Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_CheckNotExists, Key: key}}})
 	})
 	if err != nil {

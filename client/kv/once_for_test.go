@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -107,6 +108,73 @@ func TestARepeatThatIsNotAbandonedWritesNothing(t *testing.T) {
 	expectValues(t, db, map[string]string{"invoice": "paid"})
 	succeed(t, send("refunded", "pay", "refund")) // A batch may leave out only the requests that it repeats.
 	expectValues(t, db, map[string]string{"invoice": "refunded"})
+}
+
+func TestAKeyIsNotRecordedAfterOnceHasFailed(t *testing.T) {
+	db, _ := startSite(t, cluster.Config{}).connect(t, kv.Sequenced, nil)
+	ctx, key := t.Context(), []byte("id")
+	ended, end := context.WithCancel(ctx)
+	end()
+	send := func(asksAgain bool) (told, committed kv.Timestamp, err error) {
+		committed, err = db.Update(ctx, func(txn *kv.Txn) (err error) {
+			if _, err := txn.Once(ended, key); err == nil || txn.AssumeNew(key) == nil {
+				t.Errorf("a call that was cancelled gave %v, or its key may count as new", err)
+			}
+			if asksAgain {
+				told, err = txn.Once(ctx, key)
+				return err
+			}
+			return txn.Set([]byte("another request"), nil)
+		})
+		return told, committed, err
+	}
+	if _, ts, err := send(false); !errors.Is(err, context.Canceled) {
+		t.Errorf("a transaction that left the request out committed at %d: %v", ts, err)
+	}
+	told, first, err := send(true)
+	if told != 0 || first == 0 || err != nil {
+		t.Fatalf("a request that was never applied is told %d, and committed at %d: %v", told, first, err)
+	}
+	if told, again, err := send(true); told != first || again != 0 || err != nil {
+		t.Errorf("a repeat of %d is told %d, and committed at %d: %v", first, told, again, err)
+	}
+}
+
+func TestARequestThatIsTwiceInOneTransactionIsNewOnlyOnce(t *testing.T) {
+	db, _ := startSite(t, cluster.Config{}).connect(t, kv.Sequenced, nil)
+	ctx := t.Context()
+	once := func(txn *kv.Txn, key []byte, content string) (kv.Timestamp, error) {
+		if content == "" {
+			return txn.Once(ctx, key)
+		}
+		return txn.OnceFor(ctx, key, []byte(content))
+	}
+	for _, test := range []struct {
+		first, second string
+		reused        bool
+	}{{"", "", false}, {"", "pay 1", false}, {"pay 1", "", false}, {"pay 1", "pay 1", false}, {"pay 1", "pay 2", true}} {
+		key := fmt.Append(nil, test)
+		committed, err := db.Update(ctx, func(txn *kv.Txn) error {
+			if _, err := once(txn, key, test.first); err != nil {
+				return err
+			}
+			if ts, err := once(txn, key, test.second); errors.Is(err, kv.ErrClaimed) == test.reused || errors.As(err, new(*kv.ReusedError)) != test.reused {
+				t.Errorf("%s: the second was told %d, %v", key, ts, err)
+			}
+			return nil // It is left out, and comes again.
+		})
+		succeed(t, err)
+		_, err = db.Update(ctx, func(txn *kv.Txn) error {
+			told, err := once(txn, key, test.second)
+			if err == nil && (told != committed || test.reused) {
+				t.Errorf("%s: the first committed at %d, and the second is told %d", key, committed, told)
+			}
+			return err
+		})
+		if err != nil && (!test.reused || !errors.As(err, new(*kv.ReusedError))) {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
 }
 
 func TestARepeatDoesNotCommitItsKeyAgain(t *testing.T) {

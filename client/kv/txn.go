@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,12 @@ type Txn struct {
 	// repeats is a commit that Once has told of, and isNew says that it has found none for some key.
 	repeats Timestamp
 	isNew   bool
+	// claimed has the content of each request whose key Once has not found on record.
+	claimed map[string]string
+	// unanswered has the error of each key for which Once could not tell whether it has committed.
+	unanswered map[string]error
+	// usedAgain are the prefixes of the request keys whose first use had expired before a restore.
+	usedAgain []string
 	// committed and failure are what Commit has last returned.
 	committed Timestamp
 	failure   error
@@ -243,7 +250,7 @@ func (t *Txn) send(ctx context.Context) (Timestamp, error) {
 	if len(t.mutations) == 0 {
 		return 0, nil
 	}
-	if err := t.refuseRepeat(); err != nil {
+	if err := cmp.Or(t.refuseUnanswered(), t.refuseRepeat()); err != nil {
 		return 0, err
 	}
 	if t.db.advice.Sequenced() {

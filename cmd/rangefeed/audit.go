@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -26,8 +27,8 @@ A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -5m.`,
 	var from, until *client.Timestamp
 	var keys client.Keys
 	flags := newAdminFlags(cmd)
-	cmd.Flags().Var(optionalTimestamp{&from}, "from", "count changes above this (required)")
-	cmd.Flags().Var(optionalTimestamp{&until}, "until", "count changes at or below this (required)")
+	cmd.Flags().Var(earlyTime(&from), "from", "count changes above this (required)")
+	cmd.Flags().Var(lateTime(&until), "until", "count changes at or below this (required)")
 	require(cmd, "from", "until")
 	keyFilterFlags(cmd, &keys)
 	acceptLossFlag(cmd, &flags.acceptLoss)
@@ -36,6 +37,9 @@ A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -5m.`,
 			return err
 		}
 		return flags.run(func(admin *client.Admin) error {
+			if err := cmp.Or(settleTimes(cmd, presentOf(admin)), checkInterval(from, until)); err != nil {
+				return err
+			}
 			sum, err := admin.Audit(cmd.Context(), *from, *until, keys)
 			if err != nil {
 				return err

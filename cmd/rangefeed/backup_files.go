@@ -121,7 +121,7 @@ func newBackupCheck() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check",
 		Short: "Read every file of a location, and name those that are missing, damaged or foreign",
-		Long: `Read every file of every complete backup and of every log, and compare its checksum,
+		Long: `Read every file of the complete backups, the logs and a switchover, and compare its checksum,
 count and digest with what was recorded. Exit with 1 if a restore would fail,
 or if the log has stopped before the latest backup.`,
 		Example: "  rangefeed backup check --from s3://vault/rangefeed",

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
@@ -57,29 +58,6 @@ func (f feedFlags) follow(cmd *cobra.Command, verb func(*client.Client) error) e
 		return err
 	}
 	return verb(c)
-}
-
-// An optionalTimestamp is a flag that is nil until it is given.
-type optionalTimestamp struct{ ts **client.Timestamp }
-
-func (optionalTimestamp) Type() string { return "TIMESTAMP" }
-
-func (o optionalTimestamp) String() string {
-	if *o.ts == nil {
-		return ""
-	}
-	return (*o.ts).String()
-}
-
-// Set also takes a negative duration, such as -5m, to mean that long ago.
-func (o optionalTimestamp) Set(text string) error {
-	if d, err := time.ParseDuration(text); err == nil && d < 0 {
-		*o.ts = new(client.LastBefore(time.Now().Add(d)))
-		return nil
-	}
-	ts, err := client.ParseTimestamp(text)
-	*o.ts = &ts
-	return err
 }
 
 // bytesFlag adds --NAME and --NAME-base64.
@@ -139,6 +117,8 @@ func feedExit(ctx context.Context, until *client.Timestamp, err error) error {
 	switch {
 	case err == nil || ctx.Err() == nil:
 		return err
+	case until != nil && *until == timestamp.Max: // A time ago has no value until the cluster answers.
+		return errors.New("stopped before it had finished with --until")
 	case until != nil:
 		return fmt.Errorf("stopped before it had finished with --until %s", until)
 	}

@@ -24,11 +24,14 @@ A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -5m.`,
 	}
 	flags := newAdminFlags(cmd)
 	var horizon *client.Timestamp
-	cmd.Flags().Var(optionalTimestamp{&horizon}, "horizon", "the oldest resume point to keep (required)")
+	cmd.Flags().Var(earlyTime(&horizon), "horizon", "the oldest resume point to keep (required)")
 	force := cmd.Flags().Bool("force", false, "go past the retention and the holds of named consumers")
 	require(cmd, "horizon")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.run(func(admin *client.Admin) error {
+			if err := settleTimes(cmd, presentOf(admin)); err != nil {
+				return err
+			}
 			raise := admin.GC
 			if *force {
 				raise = admin.ForceGC

@@ -31,7 +31,7 @@ on from where it stopped, it exits.`,
 		cfg.Keys.Partition, err = client.ParsePartition(text)
 		return err
 	})
-	f.Var(optionalTimestamp{&cfg.From}, "from", "where a new log starts (default: at the latest backup)")
+	f.Var(earlyTime(&cfg.From), "from", "where a new log starts (default: at the latest backup)")
 	require(cmd, "name")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		to, err := open()

@@ -93,6 +93,9 @@ func kafkaFormatFlags(cmd *cobra.Command, cfg *kafka.Config) func() error {
 	f := cmd.Flags()
 	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with checkpoints in TOPIC.checkpoints")
 	f.BoolVar(&cfg.Schemas, "debezium-schemas", true, "put a schema in each Debezium record, as Kafka Connect expects by default")
+	f.StringToIntVar(&cfg.ReaderScales, "reader-scale", nil, "`TABLE.COLUMN=DIGITS` after the point that every connector's table now keeps, so that the column may be widened to them; may be repeated")
+	f.StringToStringVar(&cfg.ReaderTypes, "reader-type", nil, "`TABLE.COLUMN=TYPE`, other than a decimal, that every connector's table now has, so that a topic may be loaded again with it; may be repeated")
+	repeatable(cmd, "reader-scale", "reader-type")
 	format := f.String("format", "json", "`FORMAT` of the records: json, or avro, which implies --debezium")
 	registry := f.String("schema-registry", "", "for Avro, the `URL` of a registry with Confluent's API, with any user and password; prefer RANGEFEED_SCHEMA_REGISTRY")
 	var trust certs.Outside
@@ -102,7 +105,7 @@ func kafkaFormatFlags(cmd *cobra.Command, cfg *kafka.Config) func() error {
 		case "json":
 			err := refuseUnused(cmd, "without --format avro", "schema-registry", "schema-registry-ca")
 			if err == nil && !cfg.Debezium {
-				err = refuseUnused(cmd, "without --debezium", "debezium-schemas")
+				err = refuseUnused(cmd, "without --debezium", "debezium-schemas", "reader-scale", "reader-type")
 			}
 			return err
 		case "avro":

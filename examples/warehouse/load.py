@@ -9,14 +9,12 @@ The first run takes a snapshot. Each later one goes on from the last manifest.
 import os
 import subprocess
 import sys
-from datetime import datetime, timezone
 from pathlib import Path
 
 import duckdb
 
 directory = sys.argv[1]
-now = datetime.now(timezone.utc).isoformat()
-subprocess.run(["rangefeed", "sink", "parquet", "--name", "warehouse", "--to", directory, "--until", now], check=True)
+subprocess.run(["rangefeed", "sink", "parquet", "--name", "warehouse", "--to", directory, "--until", "-1ms"], check=True)
 
 macros = Path(__file__).with_name("macros.sql").read_text()
 os.chdir(directory)

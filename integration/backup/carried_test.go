@@ -236,6 +236,34 @@ func TestANewClusterHasEachFactOrKnowsThatItIsMissing(t *testing.T) {
 	}
 }
 
+func TestAPromotionThatIsOnRecordAdvisesNoUndoingOfTheDemotion(t *testing.T) {
+	t.Parallel()
+	p, ctx := startPair(t, cluster.Config{}, t.TempDir()), t.Context()
+	p.primary.payOnce("request")
+	p.documented("sink backup")
+	p.documented("backup").succeeds()
+	p.documented("standby").awaitLine("following the log")
+	p.documented("demote --to").succeeds()
+	location, err := archive.Open(p.dir, "")
+	must(t, err)
+	h, err := location.Handover(ctx)
+	must(t, err)
+	must(t, os.Remove(filepath.Join(p.dir, h.Demotion.Carried.Ids.Files[0].File.Path)))
+	p.standby.begin("promote").fails(1, "run `rangefeed demote --undo`, and demote again")
+
+	// This is what a promotion leaves that is killed before it has told the standby.
+	standby := p.standby.awaitStatus("its id", func(*client.ClusterStatus) bool { return true }).ClusterID
+	must(t, location.Promote(ctx, standby, h.Demotion, 0, nil))
+	again := p.standby.begin("promote")
+	if again.fails(1, "--force"); strings.Contains(again.stderr(), "--undo") {
+		t.Errorf("the demotion can no longer be undone, and the promotion says:\n%s", again.stderr())
+	}
+	p.standby.begin("promote", "--force").succeeds()
+	if p.standby.payOnce("request") == 0 {
+		t.Error("a request was applied twice")
+	}
+}
+
 func TestADemotionOfAnEarlierReleaseIsCompletedAfterARefusedPromotion(t *testing.T) {
 	t.Parallel()
 	p, ctx := startPair(t, cluster.Config{}, t.TempDir()), t.Context()

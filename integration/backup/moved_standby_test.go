@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -159,6 +160,9 @@ func TestAStandbyWhoseCaptureNodeSawItSetBackNeedsTheOperatorsWordOnce(t *testin
 		must(t, s.Start(), s.WaitReady(t.Context()))
 	}
 	restart((*cluster.Node).BackUp)
+	follower = p.documented("standby") // A cluster is ready a moment before its capture node hears that it is open.
+	s.awaitReached(p.primary.now())
+	follower.kill()
 	restart((*cluster.Node).Restore)
 	p.documented("standby")
 	p.documented("demote --to").succeeds()
@@ -169,4 +173,32 @@ func TestAStandbyWhoseCaptureNodeSawItSetBackNeedsTheOperatorsWordOnce(t *testin
 	if losses := s.lossesOfPromotion(); len(losses) > 0 {
 		t.Errorf("once the capture node has connected again, the losses are %v", losses)
 	}
+}
+
+func TestCopiesOfAStandbyAreNotMadeAClusterThatCannotBePromoted(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, cluster.Config{}, t.TempDir())
+	s := p.standby
+	p.primary.begin("kv", "put", "a", "booked").succeeds()
+	p.documented("backup").succeeds()
+	follower := p.documented("standby")
+	follower.awaitLine("following the log")
+	follower.kill()
+	p.primary.Stop()
+	s.Stop()
+	for _, n := range s.Nodes() {
+		must(t, os.WriteFile(filepath.Join(n.Dir, "rangefeed.copied"), nil, 0o600))
+	}
+	must(t, s.Start())
+	await(t, "the refusal", func() bool {
+		restore := s.begin("restore", "--copied")
+		if restore.Wait() == nil {
+			t.Fatal("the standby has been given a new id")
+		}
+		return strings.Contains(restore.stderr(), "Stop their originals and run `rangefeed restore --moved`")
+	})
+	await(t, "the move", func() bool { return s.begin("restore", "--moved").Wait() == nil })
+	must(t, s.WaitReady(t.Context()))
+	s.begin("promote", "--force", "--offline").succeeds()
+	s.begin("kv", "get", "a").succeeds()
 }

@@ -3,7 +3,11 @@ package backup
 import (
 	"context"
 	"log/slog"
+	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +15,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
 
@@ -67,5 +72,58 @@ func TestALossReachesTheCommitsOfAnOriginalWhoseClocksWereAhead(t *testing.T) {
 	r.begin("restore", "--from", dir, "--at", kept.String()).succeeds()
 	if losses := r.lossesOfPromotion(); len(losses) != 1 || losses[0].From >= lost || losses[0].Until < lost {
 		t.Errorf("the losses %v do not cover the commit at %s", losses, lost)
+	}
+}
+
+func TestALossReachesTheCommitsOfAnOriginalWhoseLeadTheLocationDoesNotShow(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A declared loss can end too early if the lost cluster's clocks were ahead", "do not cover the commit") {
+		return
+	}
+	clocks, dir := filepath.Join(t.TempDir(), "clocks"), t.TempDir()
+	must(t, faultseam.Settings{}.Save(clocks))
+	s, r := start(t, cluster.Config{}, faultseam.Env+"="+clocks), start(t, cluster.Config{})
+	s.begin("backup", "--to", dir).succeeds()
+	must(t, faultseam.Settings{ClockOffset: 25 * time.Second}.Save(clocks))
+	await(t, "the lead", func() bool { return time.Until(s.now().Time()) > 10*time.Second })
+	s.begin("kv", "put", "invoice", "lost").succeeds()
+	lost := s.now()
+	s.Stop()
+	r.begin("restore", "--from", dir).succeeds()
+	if losses := r.lossesOfPromotion(); len(losses) != 1 {
+		t.Errorf("the losses are %v", losses)
+	} else if losses[0].Until < lost {
+		t.Errorf("the losses %v do not cover the commit just before %s", losses, lost)
+	}
+}
+
+// Control gives the cluster its parent up to a second before it opens it.
+func TestARestoreOrAPromotionThatIsInterruptedAtItsEndCanBeFinished(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, cluster.Config{}, t.TempDir())
+	first := p.primary.book("1", "a", "booked", http.StatusOK)
+	log := p.documented("sink backup")
+	p.documented("backup").succeeds()
+	following := p.documented("standby")
+	following.awaitLine("following the log")
+	following.kill()
+	p.primary.book("2", "a", "paid", http.StatusOK)
+	awaitLoggedIDs(t, p.dir, p.primary.now())
+	log.kill()
+	p.primary.Stop()
+	p.standby.loadHalf()
+	moved := filepath.Join(t.TempDir(), "moved")
+	must(t, os.Rename(p.dir, moved))
+	for s, args := range map[*site][]string{p.standby: {"promote", "--force", "--offline"}, start(t, cluster.Config{}): {"restore", "--from", moved}} {
+		interrupted := s.begin(args...)
+		losses := s.lossesOfPromotion()
+		interrupted.kill()
+		again := s.begin(args...)
+		if again.Wait() != nil && !strings.Contains(again.stderr(), "restored already") {
+			t.Fatalf("a second %s failed: %s", args[0], again.stderr())
+		}
+		if got := s.book("1", "a", "booked", http.StatusOK); got != first || !slices.Equal(s.lossesOfPromotion(), losses) {
+			t.Errorf("after a second %s, the answer %s is %s, and the losses %v are %v", args[0], first, got, losses, s.lossesOfPromotion())
+		}
 	}
 }

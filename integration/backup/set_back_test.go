@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // logUpToNow runs a log until it has every commit so far.
@@ -52,4 +53,29 @@ func TestALogIsNeverJoinedToAHistoryThatTheClusterHasLost(t *testing.T) {
 	s.logUpToNow("second", lostLog).succeeds()
 	all(s.begin("backup", "check", "--from", lostLog), r.begin("restore", "--from", lostLog))
 	r.wantRows(r.now(), map[string]string{"kept": "1", "later": "1", "last": "1"})
+}
+
+func TestADemotedClusterStaysClosedOnSnapshotsFromBeforeItsDemotion(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A demoted cluster that is set back by disk snapshots commits again", "both clusters commit") {
+		return
+	}
+	p, snapshots := startPair(t, cluster.Config{}, t.TempDir()), t.TempDir()
+	restartAfter := func(step func(*cluster.Node, string) error) {
+		p.primary.Stop()
+		for _, n := range p.primary.Nodes() {
+			must(t, step(n, snapshots))
+		}
+		must(t, p.primary.Start(), p.primary.WaitReady(t.Context()))
+	}
+	restartAfter((*cluster.Node).BackUp)
+	p.documented("sink backup")
+	p.documented("backup").succeeds()
+	p.documented("standby").awaitLine("following the log")
+	p.documented("demote --to").succeeds()
+	p.documented("promote --control").succeeds()
+	restartAfter((*cluster.Node).Restore)
+	if p.primary.begin("kv", "put", "load/1", "booked").Wait() == nil {
+		t.Error("both clusters commit")
+	}
 }

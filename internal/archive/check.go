@@ -94,7 +94,13 @@ func (c *checker) addRows(spans []*pb.ArchiveRows) {
 }
 
 func (c *checker) addChanges(f *pb.ArchiveChanges) {
-	c.reads = append(c.reads, dataRead{f.Sum.GetRawBytes(), func(ctx context.Context) (change.Block, error) { return c.ReadChanges(ctx, f) }})
+	c.reads = append(c.reads, dataRead{f.Sum.GetRawBytes(), func(ctx context.Context) (change.Block, error) {
+		block, err := c.ReadChanges(ctx, f)
+		if err != nil {
+			return nil, fmt.Errorf("%w; its changes come after %s", err, Moment(timestamp.TS(f.First-1)))
+		}
+		return block, nil
+	}})
 }
 
 func (c *checker) addIDs(ids *IDs) {
@@ -115,6 +121,21 @@ func (c *checker) addLog(l *Log) {
 	}
 }
 
+// addSwitchover adds what `demote`, `promote` and `backup prune` read beside the backups and logs.
+func (c *checker) addSwitchover(ctx context.Context) error {
+	h, err := c.Handover(ctx)
+	if err == nil {
+		if h.Promoted == 0 {
+			c.addIDs(h.Demotion.GetCarried().GetIds())
+		}
+		_, err = c.Standbys(ctx)
+	}
+	if errors.As(err, new(*FileError)) {
+		c.problems, err = append(c.problems, fmt.Errorf("a switchover or a pruning would fail: %w: put a sound copy back, or back up to a new location", err)), nil
+	}
+	return err
+}
+
 func (c *checker) run(ctx context.Context, meter Meter) error {
 	var total uint64
 	for _, r := range c.reads {
@@ -133,8 +154,8 @@ func (c *checker) run(ctx context.Context, meter Meter) error {
 	return err
 }
 
-// Check reads every file of every complete backup and every log. It returns how many data files there
-// are, and all that would make a restore fail. The error is for a location that could not be read.
+// Check reads every file of every complete backup, of every log and of the handover. It returns how many data files there
+// are, and all that would make a restore or a switchover fail. The error is for a location that could not be read.
 func (a *Archive) Check(ctx context.Context, meter Meter) (files int, problems []error, err error) {
 	contents, err := a.Contents(ctx)
 	if err != nil {
@@ -148,6 +169,9 @@ func (a *Archive) Check(ctx context.Context, meter Meter) (files int, problems [
 	}
 	for _, l := range contents.Logs {
 		c.addLog(l)
+	}
+	if err := c.addSwitchover(ctx); err != nil {
+		return 0, nil, err
 	}
 	if latest, found := contents.base(timestamp.Max); !found {
 		c.problems = append(c.problems, a.noBackup())

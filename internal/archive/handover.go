@@ -174,8 +174,8 @@ func (a *Archive) UndoDemotion(ctx context.Context, d *pb.Demotion, asked uint64
 	})
 }
 
-// checkPromotion says why the steps themselves forbid the promotion of a standby.
-func (h Handover) checkPromotion(standby uint64, demotion *pb.ArchiveOrigin) error {
+// CheckPromotion says why the steps themselves forbid the promotion of a standby.
+func (h Handover) CheckPromotion(standby uint64, demotion *pb.ArchiveOrigin) error {
 	switch {
 	case h.Promoted == standby:
 	case h.Promoted != 0:
@@ -188,14 +188,14 @@ func (h Handover) checkPromotion(standby uint64, demotion *pb.ArchiveOrigin) err
 
 // BeginPromotion asks the standbys whether they have been promoted, for Promote.
 func (a *Archive) BeginPromotion(ctx context.Context, standby uint64, demotion *pb.ArchiveOrigin) (asked uint64, _ error) {
-	return a.ask(ctx, func(h Handover) error { return h.checkPromotion(standby, demotion) })
+	return a.ask(ctx, func(h Handover) error { return h.CheckPromotion(standby, demotion) })
 }
 
 // Promote gives a standby the right to write, after a demotion that still stands or, if that is nil, by force.
 // It fails unless no other standby has been promoted.
 func (a *Archive) Promote(ctx context.Context, standby uint64, demotion *pb.ArchiveOrigin, asked uint64, notPromoted []uint64) error {
 	return a.grant(ctx, asked, append([]uint64{standby}, notPromoted...), func(h Handover) (*pb.ArchiveHandover, error) {
-		if err := h.checkPromotion(standby, demotion); err != nil || h.Promoted == standby {
+		if err := h.CheckPromotion(standby, demotion); err != nil || h.Promoted == standby {
 			return nil, err
 		}
 		return &pb.ArchiveHandover{Step: pb.ArchiveHandover_STEP_PROMOTED, Origin: demotion, Standby: standby}, nil

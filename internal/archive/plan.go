@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -64,6 +65,9 @@ type LogFile struct {
 
 // Whole reports whether all of the file's changes are wanted.
 func (f LogFile) Whole() bool { return uint64(f.From) < f.First && f.Last <= uint64(f.Until) }
+
+// NeededAfter returns the last timestamp that can be restored without the file.
+func (f LogFile) NeededAfter() timestamp.TS { return max(f.From, timestamp.TS(f.First-1)) }
 
 // Reach returns how far the logs go on from a timestamp without a gap.
 func (c Contents) Reach(from timestamp.TS) timestamp.TS {
@@ -158,6 +162,8 @@ type Plan struct {
 	Latest timestamp.TS
 	// Parent is the backup's origin, with the timelines as of At.
 	Parent *pb.ArchiveOrigin
+	// LaterIDs are those of the last backup that the log passes on its way to At, or nil.
+	LaterIDs *IDs
 }
 
 // Plan returns how to restore to a timestamp, once it has seen that all the files are there. The timestamp Max means
@@ -184,7 +190,7 @@ func (a *Archive) Plan(ctx context.Context, backup, until timestamp.TS) (*Plan, 
 	p := &Plan{Manifest: base.Manifest, Latest: c.latest()}
 	if p.At, p.Log = c.cover(base.TS, until); p.At < until {
 		if obstacle := c.obstacle(p.At); obstacle != nil {
-			return nil, fmt.Errorf("cannot restore beyond %s, because %w: to accept the loss of what follows, give --at %s", Moment(p.At), obstacle, p.At)
+			return nil, stopAt(p.At, obstacle)
 		} else if until != timestamp.Max {
 			return nil, fmt.Errorf("cannot restore to %s: the backup before that and its log reach only %s", Moment(until), Moment(p.At))
 		}
@@ -195,12 +201,36 @@ func (a *Archive) Plan(ctx context.Context, backup, until timestamp.TS) (*Plan, 
 	p.Parent = proto.CloneOf(p.Manifest.Origin)
 	p.Parent.Timelines = TimelinesUpTo(p.Parent, c.timelines(), p.At)
 	p.Parent.Lengths = cmp.Or(c.lengths(base.TS), p.Parent.Lengths)
+	for _, b := range c.Backups {
+		own := timeline.Chain(b.Manifest.GetOrigin().GetTimelines()).Current()
+		if base.TS < b.TS && b.TS <= min(p.At, timeline.Chain(p.Parent.Timelines).Trusted(own)) {
+			p.LaterIDs = cmp.Or(b.Manifest.GetIds(), p.LaterIDs)
+		}
+	}
 	if p.Spans, err = a.Spans(ctx, p.Manifest); err != nil {
 		return nil, err
 	}
-	files := filesOf(p.Spans)
-	for _, f := range p.Log {
+	if err := a.checkPresent(ctx, filesOf(p.Spans)); err != nil {
+		return nil, err
+	}
+	return p, a.checkLogPresent(ctx, p.Log)
+}
+
+func stopAt(last timestamp.TS, obstacle error) error {
+	return fmt.Errorf("cannot restore beyond %s, because %w: to accept the loss of what follows, give --at %s", Moment(last), obstacle, last)
+}
+
+// checkLogPresent names the absent file that a restore needs first.
+func (a *Archive) checkLogPresent(ctx context.Context, log []LogFile) error {
+	var files []*pb.ArchiveRef
+	for _, f := range log {
 		files = append(files, f.File)
 	}
-	return p, a.checkPresent(ctx, files)
+	absent, err := a.findAbsent(ctx, files)
+	if err != nil || len(absent) == 0 {
+		return err
+	}
+	lacking := slices.DeleteFunc(slices.Clone(log), func(f LogFile) bool { return absent[f.File.GetPath()] == nil })
+	first := slices.MinFunc(lacking, func(a, b LogFile) int { return cmp.Compare(a.NeededAfter(), b.NeededAfter()) })
+	return stopAt(first.NeededAfter(), absent[first.File.GetPath()])
 }

@@ -3,10 +3,13 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -117,5 +120,54 @@ func TestPruningRefusesATimeInTheFuture(t *testing.T) {
 	yesterday := timestamp.TS(time.Now().Add(-24 * time.Hour).UnixNano())
 	if _, err := r.PlanPruning(t.Context(), Retention{Since: yesterday}); err == nil || !strings.Contains(err.Error(), "future") {
 		t.Errorf("a time in Unix nanoseconds gets %v", err)
+	}
+}
+
+func TestALostDataFileOfTheLogNamesTheLastTimeThatCanBeRestored(t *testing.T) {
+	t.Parallel()
+	r := usual(t, 7)
+	p, err := r.Plan(t.Context(), 0, timestamp.Max)
+	must(t, err)
+	for _, f := range p.Log {
+		last := max(10, timestamp.TS(f.First-1))
+		mend := r.harm(f.File.Path, nil)
+		r.wantRestore(timestamp.Max, "give --at "+last.String())
+		if p, _, _, err := r.restore(last); err != nil || p.At != last {
+			t.Errorf("without %s, a restore to %s says %v", f.File.Path, last, err)
+		}
+		if problems, want := r.problems(), "its changes come after "+Moment(timestamp.TS(f.First-1)); !strings.Contains(problems, want) {
+			t.Errorf("without %s, the check says %q, want %q", f.File.Path, problems, want)
+		}
+		mend()
+	}
+	for _, f := range p.Log {
+		if f.First > 12 {
+			r.harm(f.File.Path, nil)
+		}
+	}
+	r.wantRestore(timestamp.Max, "give --at 12")
+}
+
+func TestTheCheckReadsAllThatASwitchoverNeeds(t *testing.T) {
+	t.Parallel()
+	r, ctx := usual(t, 7), t.Context()
+	others := r.paths()
+	var ids Builder
+	ids.Add(change.Block{}.Append(change.Change{TS: 12, Key: []byte("id")}).First())
+	file, err := r.WriteCarried(ctx, 14, span.Span{}, &ids)
+	must(t, err)
+	_, err = r.BeginDemotion(ctx)
+	carried := &pb.ArchiveCarried{Ids: &IDs{Files: []*pb.ArchiveIDFile{{File: file.File, Sum: file.Sum}}}}
+	must(t, err, r.CompleteDemotion(ctx, &pb.ArchiveOrigin{Cluster: 7, Ts: 14, Carried: carried}), r.NoteStandby(ctx, &pb.ArchiveStandby{Cluster: 8, Backup: 10}, 1))
+	needed := slices.DeleteFunc(r.paths(), func(path string) bool { return slices.Contains(others, path) })
+	if problems := r.problems(); problems != "" || len(needed) != 4 {
+		t.Fatalf("with %v sound, the check says %q", needed, problems)
+	}
+	for _, path := range needed {
+		mend := r.harm(path, []byte("damaged"))
+		if problems := r.problems(); !strings.Contains(problems, path) {
+			t.Errorf("with %s damaged, the check says %q", path, problems)
+		}
+		mend()
 	}
 }

@@ -96,8 +96,11 @@ func (c *Cluster) release(ctx context.Context, ts timestamp.TS) error {
 // That is so once the timestamp is settled in its own timeline. If that ended first, it never will be.
 func checkDurable(origin *pb.ArchiveOrigin, now timeline.Chain, lineage *pb.Lineage) error {
 	ts, own := timestamp.TS(origin.Ts), timeline.Chain(origin.Timelines).Current()
-	switch {
-	case timeline.Lineage{Lineage: lineage}.LostRanges(ts):
+	switch l := (timeline.Lineage{Lineage: lineage}); {
+	case l.LostRanges(ts) && l.LostRanges(l.Final()):
+		return refusal{errors.New("some ranges have been recovered since this cluster was demoted, so it may lack rows that it had at the end of its history: " +
+			"back up the promoted cluster or, if none was promoted, run `rangefeed demote --undo` first")}
+	case l.LostRanges(ts):
 		return refusal{fmt.Errorf("some ranges have been recovered since the backup's timestamp, %s, and may lack rows that they then had: run the backup again", ts)}
 	case now.Trusted(own) < ts:
 		return refusal{fmt.Errorf("the cluster has restarted, and may have lost commits at or below the backup's timestamp, %s: run the backup again", ts)}

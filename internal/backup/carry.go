@@ -14,6 +14,25 @@ import (
 
 var errCannotCarry = errors.New("some of this cluster's nodes may run a release whose switchover forgets transactions' ids: upgrade them, and run `rangefeed upgrade finalize`")
 
+// A needsUndo is an obstacle to a promotion with no loss that only another demotion can remove.
+type needsUndo struct{ why, then string }
+
+func (e needsUndo) Error() string {
+	return fmt.Sprintf("%s: run `rangefeed demote --undo`, %s", e.why, e.then)
+}
+
+// refuseLossless words the refusal of a promotion without --force. Once the location records any promotion, the demotion cannot be undone.
+func (s *standby) refuseLossless(h archive.Handover, err error) error {
+	undo, advised := errors.AsType[needsUndo](err)
+	switch {
+	case !advised || h.Promoted == 0:
+		return fmt.Errorf("%w. The standby was not promoted; --force does that all the same, and declares a loss", err)
+	case h.Promoted == s.id():
+		return fmt.Errorf("%s. %s already records this standby's promotion, so the demotion stands: give --force to finish that, which declares a loss", undo.why, s.from)
+	}
+	return fmt.Errorf("%s %w", s.from, h.CheckPromotion(s.id(), nil))
+}
+
 // loadCarriedIDs gives the standby's stores every id that a demotion has exported, since the backup and the log may lack some.
 func (s *standby) loadCarriedIDs(ctx context.Context, demotion *pb.ArchiveOrigin) error {
 	s.log.Info("loading the transactions' ids")
@@ -22,7 +41,7 @@ func (s *standby) loadCarriedIDs(ctx context.Context, demotion *pb.ArchiveOrigin
 			loaded := &pb.LoadedIDs{}
 			err := s.loadIDs(ctx, loaded, timestamp.TS(demotion.Ts), demotion.Carried.Ids)
 			if err == nil && !loaded.Lost.Empty() {
-				err = errors.New("a file of the demotion's ids is missing or damaged: run `rangefeed demote --undo`, and demote again")
+				err = needsUndo{"a file of the demotion's ids is missing or damaged", "and demote again"}
 			}
 			return err
 		})
@@ -39,13 +58,14 @@ func checkCarried(demotion *pb.ArchiveOrigin, own *pb.SurveyResponse) error {
 	horizon := max(own.Horizon, own.Restore.GetParent().GetTs())
 	for _, h := range demotion.Consumers {
 		if demotion.Carried.Horizon <= h.HeldFrom() && h.HeldFrom() < horizon {
-			return fmt.Errorf("this standby has the history only from %s, and consumer %q had not come so far: "+
-				"run `rangefeed demote --undo`, let the consumer catch up or delete it, and demote again", archive.Moment(timestamp.TS(horizon)), h.Name)
+			return needsUndo{
+				fmt.Sprintf("this standby has the history only from %s, and consumer %q had not come so far", archive.Moment(timestamp.TS(horizon)), h.Name),
+				"let the consumer catch up or delete it, and demote again",
+			}
 		}
 	}
 	if name := loadFromBefore(own.Restore.GetParent().GetTs(), demotion); name != "" {
-		return fmt.Errorf("consumer %q is amid a snapshot from before this standby's backup: "+
-			"run `rangefeed demote --undo`, let the consumer finish or delete it, and demote again", name)
+		return needsUndo{fmt.Sprintf("consumer %q is amid a snapshot that may be from before this standby's backup", name), "let the consumer finish or delete it, and demote again"}
 	}
 	return nil
 }
@@ -58,8 +78,11 @@ func loadFromBefore(backup uint64, origin *pb.ArchiveOrigin) string {
 			began = h.SnapshotBegan
 		}
 		for _, e := range origin.Carried.GetSinks() {
-			if e.Report.Name == h.Name {
-				began = e.Report.GetLoadBegan()
+			if e.Report.Name != h.Name {
+				continue
+			}
+			if began = e.Report.GetLoadBegan(); e.Report.LoadBegan == nil && e.Report.State == pb.SinkLoading {
+				began = 1 // A sink of an earlier release does not say since when.
 			}
 		}
 		if began != 0 && began < backup && origin.Carried.GetHorizon() <= h.HeldFrom() {
@@ -70,7 +93,8 @@ func loadFromBefore(backup uint64, origin *pb.ArchiveOrigin) string {
 }
 
 // takeCarried loads what a demotion has carried. It reports false if a forced promotion must do without that.
-func (s *standby) takeCarried(ctx context.Context, demotion *pb.ArchiveOrigin, force bool) (bool, error) {
+func (s *standby) takeCarried(ctx context.Context, h archive.Handover, force bool) (bool, error) {
+	demotion := h.Demotion
 	own, err := s.survey(ctx)
 	if err != nil {
 		return false, err
@@ -84,7 +108,7 @@ func (s *standby) takeCarried(ctx context.Context, demotion *pb.ArchiveOrigin, f
 		}
 	}
 	if !force {
-		return false, fmt.Errorf("%w. The standby was not promoted; --force does that all the same, and declares a loss", err)
+		return false, s.refuseLossless(h, err)
 	}
 	s.log.Warn("the promotion will declare a loss", "because", err)
 	return false, nil

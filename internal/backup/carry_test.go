@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -42,5 +43,30 @@ func TestASwitchoverWaitsForALoadFromBeforeTheStandbysBackup(t *testing.T) {
 				t.Errorf("with a load from %d, a demotion gets %v, and a promotion %v", began, demote, promote)
 			}
 		}
+	}
+}
+
+// waitsForEarlierSink reports whether a switchover waits for a sink of an earlier release, which reports only its state.
+func waitsForEarlierSink(state string) bool {
+	return checkStandby(&pb.ArchiveStandby{Backup: 20, Horizon: 20, Reached: 30}, 30, &pb.SurveyResponse{Origin: &pb.ArchiveOrigin{
+		Ts: 30, Consumers: []*pb.Hold{{Name: "load", Ts: 25, Expires: 99}},
+		Carried: &pb.ArchiveCarried{Sinks: []*pb.SinkEntry{{Report: &pb.SinkReport{Name: "load", State: state}}}},
+	}}) != nil
+}
+
+func TestASwitchoverWaitsForAnyLoadOfAnEarlierReleasesSink(t *testing.T) {
+	for state, want := range map[string]bool{pb.SinkLoading: true, pb.SinkRunning: false, pb.SinkFinished: false} {
+		if got := waitsForEarlierSink(state); got != want {
+			t.Errorf("the sink is %s, and the switchover waits: %t", state, got)
+		}
+	}
+}
+
+func TestASwitchoverWaitsForAnEarlierReleasesSinkThatStoppedAmidItsLoad(t *testing.T) {
+	if knownbug.Expected(t, "A switchover does not wait for a sink of `d2c6d7c4` that has stopped amid its load", "the switchover goes ahead") {
+		return
+	}
+	if !waitsForEarlierSink(pb.SinkStopped) {
+		t.Error("the switchover goes ahead")
 	}
 }

@@ -71,7 +71,9 @@ func (c *Cluster) Demote(ctx context.Context, to *archive.Archive, force bool) (
 		return nil, err
 	}
 	if !onlyStop {
-		if err := c.completeDemotion(ctx, to, final); err != nil {
+		if err := c.completeDemotion(ctx, to, final); err != nil && h.Promoted != 0 {
+			return nil, fmt.Errorf("%w. Run the command again", err)
+		} else if err != nil {
 			return nil, fmt.Errorf("%w. Run the command again, or go back with `rangefeed demote --undo`", err)
 		}
 	}
@@ -122,7 +124,7 @@ func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse)
 		}
 	}
 	if name := loadFromBefore(note.Backup, now.Origin); name != "" {
-		return fmt.Errorf("has a backup from after consumer %q began its snapshot, and could not go on with that: let it finish, or remove it with `rangefeed consumer delete`", name)
+		return fmt.Errorf("has a backup that may be from after consumer %q began its snapshot, and could then not go on with that: let it finish, or remove it with `rangefeed consumer delete`", name)
 	}
 	return nil
 }

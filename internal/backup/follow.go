@@ -105,8 +105,8 @@ func (s *standby) loadStretch(ctx context.Context, stretch archive.Stretch, befo
 	}
 	for files := stretch.Files; ; {
 		b, err := s.readBatch(ctx, files)
-		if bad, ok := errors.AsType[unreadableFile](err); ok && bad.first-1 > stretch.From { // What comes before that file is still of use.
-			_, earlier := s.loadStretch(ctx, stretch.UpTo(bad.first-1), before, then)
+		if bad, ok := errors.AsType[unreadableFile](err); ok && bad.neededAfter > stretch.From { // What comes before that file is still of use.
+			_, earlier := s.loadStretch(ctx, stretch.UpTo(bad.neededAfter), before, then)
 			return nil, cmp.Or(earlier, error(logObstacle{err}))
 		} else if err != nil {
 			return nil, logObstacle{err}

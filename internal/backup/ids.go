@@ -44,6 +44,32 @@ func (r *restore) loadBackupsIDs(ctx context.Context) (*pb.LoadedIDs, error) {
 	return loaded, r.loadIDs(ctx, loaded, r.base(), r.plan.Manifest.Ids)
 }
 
+// loadPlansIDs gives the stores the ids up to the restored time. If some of their files are damaged or
+// missing, it also tries the last backup within that time, which has all the ids that were owed at its timestamp.
+func (r *restore) loadPlansIDs(ctx context.Context) (*pb.LoadedIDs, error) {
+	loaded, err := r.loadBackupsIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if later := r.plan.LaterIDs; later != nil {
+		if err := r.loadLogsIDs(ctx, loaded, timestamp.TS(later.Until)); err != nil {
+			return nil, err
+		}
+		if !loaded.Lost.Empty() || loaded.Until < later.Until {
+			again := &pb.LoadedIDs{Searched: later.Until}
+			if err := r.loadIDs(ctx, again, timestamp.TS(later.Until), later); err != nil {
+				return nil, err
+			} else if again.Lost.Empty() {
+				loaded = again
+			}
+		}
+	} else if !loaded.Lost.Empty() {
+		r.log.Warn("an older backup and the log may have the ids that this backup has lost: " +
+			"to use those, restore into another empty cluster with --backup, and a timestamp from `rangefeed backup list`")
+	}
+	return loaded, r.loadLogsIDs(ctx, loaded, r.plan.At)
+}
+
 // loadLogsIDs goes on with the log, up to until. After a logObstacle, loaded says how far it has come.
 func (r *restore) loadLogsIDs(ctx context.Context, loaded *pb.LoadedIDs, until timestamp.TS) error {
 	tail := r.from.Tail(r.parent, timestamp.TS(loaded.Searched))

@@ -47,7 +47,7 @@ func (c *Cluster) Promote(ctx context.Context, o PromoteOptions) (*Promoted, err
 		err = s.takeOver(ctx, o)
 	}
 	lost := &pb.Period{}
-	if err == nil && s.record.Unfinished() && !s.record.Standby.Lossless {
+	if err == nil && s.record.Unfinished() && !s.record.Standby.Lossless && !s.filled() {
 		if err = s.completeSealed(ctx, o.Offline); err == nil {
 			lost, err = s.completeIDs(ctx, o.Offline)
 		}
@@ -105,6 +105,8 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 	case blocked && o.Force:
 		s.log.Warn("the rest of the log is given up", "because", err)
 		demotion = nil
+	case blocked && h.Promoted != 0:
+		return fmt.Errorf("%w. Mend that, or give --force to accept the loss of what follows %s", err, archive.Moment(s.reached()))
 	case blocked:
 		return fmt.Errorf("%w. Mend that, undo the demotion, or give --force to accept the loss of what follows %s", err, archive.Moment(s.reached()))
 	case err != nil:
@@ -115,7 +117,7 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 		if err := s.prove(ctx, true); err != nil {
 			return err
 		}
-		if taken, err := s.takeCarried(ctx, demotion, o.Force); err != nil {
+		if taken, err := s.takeCarried(ctx, h, o.Force); err != nil {
 			return err
 		} else if !taken {
 			demotion = nil

@@ -37,14 +37,14 @@ type batch struct {
 	meter    *Meter // If set, it is told of what has been sent.
 }
 
-func (r *restore) replay(ctx context.Context) error {
-	var total uint64
+// sumLog finds r.changes, and returns how many bytes of the log are still to be replayed.
+func (r *restore) sumLog(ctx context.Context) (total uint64, _ error) {
 	for i, f := range r.plan.Log {
 		sum := f.Sum
 		if !f.Whole() {
 			records, err := r.readLog(ctx, f)
 			if err != nil {
-				return err
+				return 0, err
 			}
 			sum = sumOf(records)
 		}
@@ -52,8 +52,13 @@ func (r *restore) replay(ctx context.Context) error {
 			total += f.Sum.GetRawBytes()
 		}
 	}
+	return total, nil
+}
+
+func (r *restore) replay(ctx context.Context) error {
+	total, err := r.sumLog(ctx)
 	if total == 0 {
-		return nil
+		return err
 	}
 	r.meter.Begin("replaying the log", total)
 	return pipeline(ctx, func(ctx context.Context, then func(func() error) error) error {
@@ -107,10 +112,10 @@ func sumOf(records []change.Record) *pb.ArchiveSum {
 	return &pb.ArchiveSum{Count: sum.Count, Digest: sum.Digest}
 }
 
-// An unreadableFile is one of the log's that is missing or damaged. First is the timestamp of its first change.
+// An unreadableFile is one of the log's that is missing or damaged.
 type unreadableFile struct {
 	error
-	first timestamp.TS
+	neededAfter timestamp.TS
 }
 
 func (u unreadableFile) Unwrap() error { return u.error }
@@ -123,7 +128,7 @@ func (r *restore) readLog(ctx context.Context, f archive.LogFile) (records []cha
 		return err
 	})
 	if isRefusal(err) {
-		return nil, unreadableFile{err, timestamp.TS(f.First)}
+		return nil, unreadableFile{err, f.NeededAfter()}
 	}
 	for record := range block.Records() {
 		if f.From < record.TS() && record.TS() <= f.Until {

@@ -53,6 +53,22 @@ func (c *Cluster) Restore(ctx context.Context, from *archive.Archive, o RestoreO
 	if err := r.begin(ctx, o); err != nil {
 		return nil, err
 	}
+	if err := r.fill(ctx, resumed); err != nil {
+		return nil, r.explain(ctx, err)
+	}
+	serving, err := c.awaitServing(ctx)
+	return &Restored{serving, r.base(), r.plan.At, r.plan.Manifest.Sum, r.changes}, err
+}
+
+// fill does whatever is left of a restore that has begun.
+func (r *restore) fill(ctx context.Context, resumed bool) error {
+	if r.filled() {
+		if _, err := r.sumLog(ctx); err != nil {
+			return err
+		}
+		_, err := askControl(ctx, r.Cluster, pb.BackupsClient.FinishRestore, &pb.FinishRestoreRequest{Cluster: r.id()})
+		return err
+	}
 	err := r.loadBase(ctx, resumed)
 	if err == nil {
 		err = r.replay(ctx)
@@ -60,11 +76,12 @@ func (c *Cluster) Restore(ctx context.Context, from *archive.Archive, o RestoreO
 	for err == nil && r.record.Unfinished() {
 		err = r.proveAndFinish(ctx)
 	}
-	if err != nil {
-		return nil, r.explain(ctx, err)
-	}
-	serving, err := c.awaitServing(ctx)
-	return &Restored{serving, r.base(), r.plan.At, r.plan.Manifest.Sum, r.changes}, err
+	return err
+}
+
+// filled reports whether control has given the cluster its parent. The stores then take no more loads, and only control's own steps may be left.
+func (r *restore) filled() bool {
+	return timeline.Lineage{Lineage: r.latest.Load().Lineage}.DescendsFrom(r.parent)
 }
 
 func (c *Cluster) awaitServing(ctx context.Context) (serving client.Restore, err error) {
@@ -126,6 +143,10 @@ func (r *restore) explain(ctx context.Context, failure error) error {
 	defer cancel()
 	if now, err := r.survey(ctx); err == nil && now.Restore.GetFinished() != 0 {
 		return errors.New("another command has finished this restore, and the cluster serves: `rangefeed status` shows the loss that it has declared")
+	}
+	if bad, ok := errors.AsType[unreadableFile](failure); ok {
+		return fmt.Errorf("cannot restore beyond %s, because %w. The cluster serves nobody. Put a sound copy back and run this again or, to accept the loss of what follows, "+
+			"start again from empty directories, and give --at %s. `rangefeed backup check` shows whether an earlier file is damaged too", archive.Moment(bad.neededAfter), failure, bad.neededAfter)
 	}
 	return fmt.Errorf("%w. The cluster serves nobody until the restore has been run again, and has finished", failure)
 }
@@ -249,10 +270,8 @@ func (r *restore) proveAndFinish(ctx context.Context) error {
 	}
 	var loaded *pb.LoadedIDs
 	if err := r.outlast(ctx, func() (err error) {
-		if loaded, err = r.loadBackupsIDs(ctx); err != nil {
-			return err
-		}
-		return r.loadLogsIDs(ctx, loaded, r.plan.At)
+		loaded, err = r.loadPlansIDs(ctx)
+		return err
 	}); err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		return err
 	}
 	defer c.front.Close()
-	defer gateway.New(n, cfg.Control, link.ClusterID, c.history).Close()
+	defer gateway.New(n, cfg.Control, link.ClusterID, c.history, c.leaderless).Close()
 
 	alarm := newAlarm(n.Dir, n.Metrics)
 	n.SetCatchUpCheck(c.checkCaughtUp)
@@ -130,6 +130,16 @@ func (c *capture) unanswered(keys span.Set) *cursor.Blocker {
 		return nil
 	}
 	return cursor.BlockerOf(oldest)
+}
+
+// leaderless implements [gateway.Leaderless].
+func (c *capture) leaderless(key []byte) (since time.Time, is bool) {
+	p := c.current.Load()
+	if p == nil {
+		return time.Time{}, false
+	}
+	oldest := p.intake.Oldest(span.Key(key))
+	return oldest.Resolved.Time(), oldest.Cause.Unled()
 }
 
 func (c *capture) withoutQuorum(keys span.Set) *cursor.Blocker {

@@ -62,7 +62,7 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 		if err != nil {
 			return nil, unavailable(err)
 		}
-		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Horizon: holds.Horizon}
+		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Deleted: reports.Deleted, Horizon: holds.Horizon}
 		if resp.Carries {
 			resp.Origin.Imports = &pb.ArchiveImports{Until: uint64(now)}
 			if resp.Origin.Imports.Record, err = s.knownImports(ctx); err != nil {

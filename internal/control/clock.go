@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/sleep"
@@ -41,6 +42,14 @@ func (s *server) watchClock(ctx context.Context) {
 			s.node.Log.Warn("control's clocks disagree with the timestamps; see RangefeedClocksDisagree in the runbook", "clocks_ahead_by", offset)
 		}
 	})
+}
+
+func (s *server) getClock(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Query(r).Err(); err != nil {
+		return err
+	}
+	now, err := s.now(r.Context())
+	return answer(w, adminapi.Clock{Now: now}, err)
 }
 
 // postConfirmClock takes an operator's word that control's clocks are right, and waits until timestamps follow them.

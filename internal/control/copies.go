@@ -186,6 +186,9 @@ func (s *server) restoreCopied(ctx context.Context) error {
 			s.oracle.Lineage().Parent().ClusterId, errNoCopies)
 	case !waiting:
 		return errNoCopies
+	case s.restore.Local().Unfinished(): // Its record names the cluster's id, and the restore or the promotion gives it its parent.
+		return httpapi.Conflict("these directories are of a standby, or of a restore that has not finished, so nothing was changed. " +
+			"Stop their originals and run `rangefeed restore --moved`. Then go on with `rangefeed standby`, `promote` or `restore --from`")
 	default:
 		parent := &pb.Ancestor{ClusterId: s.quorum.ClusterID(), Copied: true}
 		err := s.oracle.Declare(ctx, oracle.Break{
@@ -234,8 +237,9 @@ func (s *server) acceptCopy(ctx context.Context, id uint64) error {
 	case !s.live.Up(id) || !stats.GetCopied() || !slices.ContainsFunc(stats.GetPeers(), waitsForLost):
 		return httpapi.Conflict("store %d is not a running copy that waits for a lost store; `rangefeed status` names any that is", id)
 	}
+	// What is settled may rest on the lost disk alone, and the third replica may be any distance behind. So the loss has no lower bound.
 	err = s.oracle.Declare(ctx, oracle.Break{
-		Timeline: timelines.Current(), LostFrom: timelines.Settled(),
+		Timeline: timelines.Current(), OfCopy: true,
 		Cause: fmt.Sprintf("a copy of the directory of store %d was accepted after another store's disk was lost", id),
 	})
 	if err == nil {

@@ -25,7 +25,7 @@ func (s *server) listNodes() (nodes []permits.Node) {
 	}
 	resolved := s.live.Oldest().Resolved
 	for _, c := range s.live.Captures() {
-		n := permits.Node{Role: permits.Capture, Address: c.Info.Address, Shard: shardOf(c), Run: c.Run}
+		n := permits.Node{Role: permits.Capture, Address: c.Info.Address, Shard: shardOf(c), Run: c.Run, Stopped: !c.Up}
 		if !c.Up {
 			n.Unfit = "is down"
 		} else if c.Unmoved || resolved.Sub(timestamp.TS(c.Checkpoint)) > maxCaptureLag {
@@ -33,10 +33,10 @@ func (s *server) listNodes() (nodes []permits.Node) {
 		}
 		nodes = append(nodes, n)
 	}
-	stores, runs := s.live.Stores(s.roster.Local()), map[uint64]uint64{}
+	stores, stats := s.live.Stores(s.roster.Local()), map[uint64]*pb.StoreStats{}
 	for _, store := range stores {
 		if !store.Gone() {
-			runs[store.Id] = s.live.Stats(store.Id).GetRun()
+			stats[store.Id] = s.live.Stats(store.Id)
 		}
 	}
 	s.live.Directory(func(d *directory.Directory) {
@@ -44,7 +44,8 @@ func (s *server) listNodes() (nodes []permits.Node) {
 			if store.Gone() || s.cfg.Placement.Lost(store, 0, time.Now()) && d.Holes() == 0 && d.Store(store.Id).Replicas() == 0 {
 				continue
 			}
-			n := permits.Node{Role: permits.Store, Address: store.Address, Store: store.Id, Rack: store.Rack, Run: runs[store.Id], Full: store.Full}
+			n := permits.Node{Role: permits.Store, Address: store.Address, Store: store.Id, Rack: store.Rack, Full: store.Full}
+			n.Run, n.Stopped = stats[store.Id].GetRun(), stats[store.Id].GetStopping()
 			if !store.Up {
 				n.Unfit = "is down: start it, or wait until its replicas have been replaced"
 			} else if store.Stopping {
@@ -63,7 +64,7 @@ func (s *server) survey(ctx context.Context) (*permits.Survey, error) {
 		return nil, err
 	}
 	// The runs are read first, so that no answer of an earlier run is taken for a later one's.
-	runs := s.quorum.Runs()
+	runs, began := s.quorum.Runs(), time.Now()
 	nodes := slices.DeleteFunc(s.listNodes(), func(n permits.Node) bool { return n.Role == permits.Control })
 	answers := s.callRoll(ctx, &s.roll)
 	complaints := map[uint64]string{}
@@ -81,10 +82,12 @@ func (s *server) survey(ctx context.Context) (*permits.Survey, error) {
 		if n.Role == permits.Store {
 			nodes[i].Unfit = cmp.Or(n.Unfit, judgeAnswer(answers[n.Store]), complaints[n.Store])
 			nodes[i].Run = cmp.Or(answers[n.Store].GetRun(), n.Run)
+			nodes[i].Stopped = nodes[i].Run == 0 || n.Stopped && nodes[i].Run == n.Run
 		}
 	}
 	for _, p := range s.quorum.CallRoll(ctx) {
 		n := permits.Node{Role: permits.Control, Address: p.Address, Run: runs[p.Address]}
+		n.Stopped = !p.Up && !s.quorum.HeardSince(p.Address, began) || s.quorum.Runs()[p.Address] != n.Run
 		if !p.Up {
 			n.Unfit = "is down or out of touch: see `rangefeed status`"
 		}

@@ -37,7 +37,7 @@ func (s *server) declareLossOf(ctx context.Context, other timeline.Chain) error 
 	from := max(timelines.SharedWith(other), 1) // Sinks take a loss from 0 for one of ranges.
 	cause := fmt.Sprintf("the cluster was restored from snapshots of its disks, and a capture node remembers more of timeline %016x", other.Current())
 	covers := func(loss *pb.Loss) bool {
-		return loss.Cause == cause || !loss.OfRanges && loss.From <= uint64(from) && loss.Until >= uint64(other.Mark())
+		return loss.Cause == cause || !timeline.OfSomeRanges(loss) && loss.From <= uint64(from) && loss.Until >= uint64(other.Mark())
 	}
 	if timelines.Follows(other) || s.promotionAnswersFor(other) || other.Mark() <= s.localHorizon() || slices.ContainsFunc(s.oracle.Lineage().GetLosses(), covers) {
 		return nil

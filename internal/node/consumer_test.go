@@ -66,6 +66,7 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 		{capture, "GET /v1/feed?prefix=truck/&snapshot_after=a&" + snapshot, `"truck/1"`},
 		{capture, "GET /v1/feed?prefix=load/&snapshot_after=m&" + snapshot, `"end"`},
 		{capture, "GET /v1/feed?prefix=load/&" + rolling, `"load/2"`},
+		{control, "GET /v1/clock", `"now"`},
 		{control, "GET /v1/audit?prefix=load/&" + interval, `"count":2`},
 		{capture, "GET /v1/feed?prefix=truck/&prefix=load/2&" + interval, `"count":2`},
 		{control, "GET /v1/audit?prefix=truck/&prefix=load/&" + interval, `"count":3`},

@@ -14,6 +14,8 @@ import (
 // A directory keeps objects on a file system that has hard links.
 type directory struct {
 	root string
+	// denied has the permissions that no new file or directory gets, whatever the umask.
+	denied fs.FileMode
 	// written says that a file has been put under the root. If the root is missing after that, it is not new: its file system may have been unmounted.
 	written atomic.Bool
 }
@@ -73,7 +75,7 @@ func (d *directory) createIn(dir, prefix string) (*os.File, error) {
 		return nil, err
 	}
 	// Not os.CreateTemp, whose files only their owner may read.
-	return os.OpenFile(filepath.Join(dir, prefix+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+	return os.OpenFile(filepath.Join(dir, prefix+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666&^d.denied)
 }
 
 func (d *directory) Sweep(slot string) error { return os.RemoveAll(d.spoolDir(slot)) }
@@ -140,7 +142,7 @@ func (d *directory) makeDir(path string) error {
 	if err := d.makeDir(parent); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.Mkdir(path, 0o777&^d.denied); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return syncDir(parent)

@@ -54,6 +54,15 @@ func Open(location, s3Endpoint string) (_ Store, place string, _ error) {
 	return Directory(location), place, err
 }
 
+// OpenPrivate is Open for objects that a directory must keep from all but their owner and group.
+func OpenPrivate(location, s3Endpoint string) (_ Store, place string, _ error) {
+	store, place, err := Open(location, s3Endpoint)
+	if d, ok := store.(*directory); ok {
+		d.denied = 0o007
+	}
+	return store, place, err
+}
+
 // Discard is done with a spooled file. It ignores errors: the file has been synced and linked, or is not wanted.
 func Discard(spooled *os.File) {
 	_ = spooled.Close()

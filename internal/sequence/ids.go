@@ -6,8 +6,14 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// ProbeStart is the start of the prewrite that asks for an id's first commit. Every commit conflicts with it.
-const ProbeStart = 1
+// These are the starts of the prewrites that ask for an id's commit. Every commit conflicts with them.
+const (
+	// ProbeFirst gets the oldest. That is the usual question, since an earlier release's repeats may commit an id again.
+	ProbeFirst = 1
+	// ProbeStart is for a key that is committed only if it is not on record. So a second commit shows that the first had
+	// expired. Only a restored cluster can still have both, and it answers with the later.
+	ProbeStart = 2
+)
 
 const (
 	lostIDs    = "a restore or a recovery may have lost the id of a transaction that committed above %d, and at or below %d"

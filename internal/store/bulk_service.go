@@ -34,8 +34,6 @@ func (s *store) Lineage() timeline.Lineage {
 	return view.Lineage
 }
 
-func (s *store) backup() timestamp.TS { return s.Lineage().Backup() }
-
 // closedForRestore admits a load only once this store refuses its clients.
 func (s *store) closedForRestore(ctx context.Context) (bool, error) {
 	restoring, err := s.link.Restoring(ctx)

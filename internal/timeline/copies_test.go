@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestAChainContinuesItsOwnPastAndNoOther(t *testing.T) {
@@ -96,5 +97,45 @@ func TestTwoHistoriesShareWhatBothHadSettled(t *testing.T) {
 		if got := c.own.SharedWith(c.other); got != c.want {
 			t.Errorf("%v shares %v up to %s, want %s", c.own, c.other, got, c.want)
 		}
+	}
+}
+
+// Nothing has been settled since second 100. The copy starts at 160, and is accepted at 200.
+func TestAfterAnAcceptedCopyEvidenceMustReachTheSettledTimestamp(t *testing.T) {
+	at := func(seconds int) timestamp.TS { return timestamp.TS(0).Add(time.Duration(seconds) * time.Second) }
+	before := Chain{}.Begin(1, at(1)).Raise(at(100), at(160))
+	waiting := before.Begin(2, at(160)).Raise(0, at(200))
+	after := waiting.Begin(3, at(200))
+	for name, tc := range map[string]struct {
+		heard    Chain
+		from, ts int
+		loss     *pb.Loss
+		refused  bool
+	}{
+		"a feed from before then":       {before, 100, 150, &pb.Loss{OfCopy: true}, false},
+		"a feed that began later":       {before, 140, 150, &pb.Loss{OfCopy: true}, true},
+		"one that has gone on since":    {waiting, 140, 190, &pb.Loss{OfCopy: true}, false},
+		"one that began after the loss": {after, 140, 150, &pb.Loss{OfCopy: true}, false},
+		"another kind of loss":          {before, 140, 150, &pb.Loss{}, false},
+	} {
+		tc.loss.Id, tc.loss.Until = LossID(3), uint64(at(200))
+		p := tc.heard.At(clusterID, at(tc.ts))
+		p.Keys, p.Older, p.Newer = allKeys, Window{From: at(tc.from)}, Window{From: at(145)}
+		window, err := Cluster{ID: clusterID, Timelines: after, Lineage: Lineage{}.Lose(tc.loss, 0), Now: at(300)}.Judge(p)
+		if refused := errors.As(err, new(*UncheckedError)); refused != tc.refused || !refused && (window == nil || *window != p.Older) {
+			t.Errorf("%s: the verdict is %v, and the stores are to count %+v", name, err, window)
+		}
+	}
+}
+
+func TestAFeedThatIsResumedAmidAnOutageKeepsItsEvidenceFromTheSettledTimestamp(t *testing.T) {
+	at := func(seconds int) timestamp.TS { return timestamp.TS(0).Add(time.Duration(seconds) * time.Second) }
+	d := disks{chain: Chain{}.Begin(1, at(1)).Raise(at(100), at(160)), changes: []timestamp.TS{at(90), at(110)}}
+	tracker := Track(d.chain.At(clusterID, at(80)), allKeys)
+	sum, err := d.sum(at(80), at(150))
+	err = errors.Join(err, tracker.LookBack(d.sum))
+	tracker.Advance(d.chain.At(clusterID, at(150)), sum)
+	if p, shortened := tracker.Shorten(d.sum); errors.Join(err, shortened) != nil || p.Older.From != at(100) || p.Older.Sum.Count != 1 {
+		t.Errorf("the evidence is %+v: %v", p.Older, errors.Join(err, shortened))
 	}
 }

@@ -16,6 +16,14 @@ func (l Lineage) Backup() (ts timestamp.TS) {
 	return ts
 }
 
+// MayHaveExpired returns a timestamp up to which the cluster may have commits of ids that an ancestor's horizon had passed, or 0.
+func (l Lineage) MayHaveExpired() timestamp.TS {
+	if l.Backup() == 0 {
+		return 0
+	}
+	return timestamp.TS(l.GetForgotten().GetOutcomesUntil())
+}
+
 // Forget returns the lineage of a cluster that has forgotten some more, as of now.
 func (l Lineage) Forget(more *pb.Forgotten, now timestamp.TS) Lineage {
 	if more == nil {

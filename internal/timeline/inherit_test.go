@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -30,5 +31,16 @@ func TestAClusterThatAnEarlierReleaseRestoredKnowsThatItLacksTheSinksRecord(t *t
 	}
 	if got := (Lineage{}).Descend(switchover, 3).SinksUnknown(); got != 0 {
 		t.Errorf("after a switchover alone, the record is unknown until %s", got)
+	}
+}
+
+func TestAClusterThatAnEarlierReleaseRestoredKnowsThatItLacksTheIDs(t *testing.T) {
+	if knownbug.Expected(t, "A cluster that `d2c6d7c4` restored or promoted applies a repeated request again, even once it is upgraded", "it claims to have every id") {
+		return
+	}
+	restored := timestamp.TS(0).Add(time.Hour)
+	earlier := Lineage{}.Descend(&pb.Ancestor{ClusterId: 1, NextTimeline: Chain{}.NextID(restored, 7)}, 2)
+	if earlier.LostIDs(restored.Add(-time.Minute), restored.Add(time.Minute)) == nil {
+		t.Error("a minute after the restore, it claims to have every id")
 	}
 }

@@ -2,10 +2,12 @@ package timeline
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A DivergedError says how a cluster knows that it does not hold everything up
@@ -61,7 +63,7 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 	if err := c.CheckOrigin(p); err != nil {
 		return nil, err
 	}
-	chain := c.Timelines
+	chain, loose := c.Timelines, p.inLooseEnd()
 	i := chain.index(p.Timeline)
 	forgotten := i < 0 && chain.mayHaveForgotten(p.TS)
 	switch {
@@ -71,11 +73,11 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 		return nil, &UncheckedError{fmt.Sprintf("the cluster has restarted more than %d times, and has forgotten the shortest runs between", MaxTimelines-1), c.Horizon}
 	case i < 0:
 		return nil, setBack("the position is from a timeline that its disks have no record of")
-	case p.inLooseEnd() && (i == len(chain)-1 || uint64(p.TS) <= chain[i].Settled):
+	case loose && (i == len(chain)-1 || uint64(p.TS) <= chain[i].Settled):
 		return c.judgeFromCopy(p)
 	case i == len(chain)-1:
 		return nil, nil
-	case p.inLooseEnd():
+	case loose:
 		p.Mark = p.TS
 	}
 	switch settled, ended := timestamp.TS(chain[i].Settled), timestamp.TS(chain[i+1].Began); {
@@ -89,13 +91,24 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 		return nil, nil
 	case p.TS < c.Horizon:
 		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
-	case c.Lineage.LostRanges(p.TS):
+	case c.Lineage.Excuses(p.TS):
 		// The stores are known to lack changes, and no feed goes on from here until it has accepted that.
 		return nil, nil
+	case !loose && c.copyMayLackBelow(p): // A loose one was read from the stores again once its timeline had ended.
+		return nil, &UncheckedError{"a store's copy has been accepted, and the position is from a feed that began too long after the last commits that the copy is sure to have", c.Horizon}
 	case p.Newer.From <= settled:
 		return &p.Newer, nil // The shorter one covers every change above settled.
 	}
 	return &p.Older, nil
+}
+
+// copyMayLackBelow reports whether a store's copy that was accepted after p may lack changes from before p's evidence begins.
+// The copy's ranges had stopped before the timeline in which it was accepted began, so a position in that one is of other keys.
+func (c Cluster) copyMayLackBelow(p Position) bool {
+	return slices.ContainsFunc(c.Timelines.Starts(), func(start *pb.TimelineStart) bool {
+		return start.Settled < uint64(p.Older.From) && uint64(p.TS) < start.Began && c.Timelines.After(p.Timeline) != start.Id &&
+			slices.ContainsFunc(c.Lineage.GetLosses(), func(loss *pb.Loss) bool { return loss.OfCopy && loss.Id == LossID(start.Id) })
+	})
 }
 
 // judgeFromCopy is for a position that was not settled where it was handed out, in a timeline that has gone on here.

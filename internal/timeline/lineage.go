@@ -108,15 +108,23 @@ func (l Lineage) WroteOff(store uint64) bool {
 	return found
 }
 
-// LostRanges reports whether a recovery of ranges has followed ts, and so may have taken any of the commits up to it.
+// OfSomeRanges reports whether a loss took commits from some ranges only, while the history of the others went on.
+func OfSomeRanges(loss *pb.Loss) bool { return loss.OfRanges || loss.OfCopy }
+
+// LostRanges reports whether a loss of some ranges has followed ts, and so may have taken any of the commits up to it.
 func (l Lineage) LostRanges(ts timestamp.TS) bool {
+	return slices.ContainsFunc(l.GetLosses(), func(loss *pb.Loss) bool { return OfSomeRanges(loss) && uint64(ts) < loss.Until })
+}
+
+// Excuses reports whether a reader may go on from ts although it has had changes that are lost, as after a recovery of ranges.
+func (l Lineage) Excuses(ts timestamp.TS) bool {
 	return slices.ContainsFunc(l.GetLosses(), func(loss *pb.Loss) bool { return loss.OfRanges && uint64(ts) < loss.Until })
 }
 
 // Recovered returns the end of the last loss of ranges, or 0.
 func (l Lineage) Recovered() (ts timestamp.TS) {
 	for _, loss := range l.GetLosses() {
-		if loss.OfRanges {
+		if OfSomeRanges(loss) {
 			ts = max(ts, timestamp.TS(loss.Until))
 		}
 	}

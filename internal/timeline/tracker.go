@@ -35,6 +35,7 @@ type Tracker struct {
 	at      Position
 	keys    Keys
 	settled timestamp.TS // As heard at the last Advance.
+	before  timestamp.TS // Where that began.
 }
 
 // Track begins at start. Unless start has evidence about the same keys, the caller
@@ -86,7 +87,7 @@ func (t *Tracker) Advance(next Position, sum change.Sum) Position {
 	if newer.From <= min(next.Settled, next.TS.Add(-minEvidenceAge)) {
 		older, newer = newer, Window{From: next.TS}
 	}
-	t.settled = next.Settled
+	t.settled, t.before = next.Settled, t.at.TS
 	// Claiming more than the evidence needs would make older backups refuse the position.
 	next.Settled = min(next.Settled, older.From)
 	next.Keys, next.Older, next.Newer = t.keys, older, newer
@@ -100,13 +101,14 @@ func (t *Tracker) Overlong() bool {
 	return t.at.TS > t.settled && t.at.Older.From < evidenceFloor(t.at.TS, t.settled)
 }
 
-// Shorten replaces overlong evidence by what a feed that began at the position would have.
+// Shorten replaces overlong evidence by what a feed that began at the position would have, or by
+// all the unsettled changes of its last checkpoint if those are more.
 // It calls count for the sum of the feed's changes above from and at or below until.
 func (t *Tracker) Shorten(count func(from, until timestamp.TS) (change.Sum, error)) (Position, error) {
 	if !t.Overlong() {
 		return t.at, nil
 	}
-	from := max(t.settled, t.at.TS.Add(-maxLookBack))
+	from := max(t.settled, min(t.before, t.at.TS.Add(-maxLookBack)))
 	sum, err := count(from, t.at.TS)
 	if err == nil {
 		t.at.Settled = t.settled

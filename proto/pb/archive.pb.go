@@ -466,8 +466,10 @@ type ArchiveCarried struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sinks []*SinkEntry           `protobuf:"bytes,1,rep,name=sinks,proto3" json:"sinks,omitempty"`
 	// Every id that the stores remember.
-	Ids           *ArchiveIDs `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
-	Horizon       uint64      `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Ids     *ArchiveIDs `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
+	Horizon uint64      `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// As in SinksRecord.
+	Deleted       []*SinkReport `protobuf:"bytes,5,rep,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +523,13 @@ func (x *ArchiveCarried) GetHorizon() uint64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *ArchiveCarried) GetDeleted() []*SinkReport {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
 }
 
 // ArchiveIDs are the commits of keys that were only locked, which is how stores remember transactions' ids. They have
@@ -964,11 +973,12 @@ const file_archive_proto_rawDesc = "" +
 	"\alineage\x18\x05 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x126\n" +
 	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\x123\n" +
 	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\x126\n" +
-	"\aimports\x18\x15 \x01(\v2\x1c.rangefeed.v1.ArchiveImportsR\aimports\"\x85\x01\n" +
+	"\aimports\x18\x15 \x01(\v2\x1c.rangefeed.v1.ArchiveImportsR\aimports\"\xb9\x01\n" +
 	"\x0eArchiveCarried\x12-\n" +
 	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12*\n" +
 	"\x03ids\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x18\n" +
-	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"i\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x122\n" +
+	"\adeleted\x18\x05 \x03(\v2\x18.rangefeed.v1.SinkReportR\adeleted\"i\n" +
 	"\n" +
 	"ArchiveIDs\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
@@ -1037,7 +1047,8 @@ var file_archive_proto_goTypes = []any{
 	(*SinkLengths)(nil),     // 16: rangefeed.v1.SinkLengths
 	(*ArchiveImports)(nil),  // 17: rangefeed.v1.ArchiveImports
 	(*SinkEntry)(nil),       // 18: rangefeed.v1.SinkEntry
-	(*TimelineStart)(nil),   // 19: rangefeed.v1.TimelineStart
+	(*SinkReport)(nil),      // 19: rangefeed.v1.SinkReport
+	(*TimelineStart)(nil),   // 20: rangefeed.v1.TimelineStart
 }
 var file_archive_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ArchiveRows.file:type_name -> rangefeed.v1.ArchiveRef
@@ -1051,24 +1062,25 @@ var file_archive_proto_depIdxs = []int32{
 	17, // 8: rangefeed.v1.ArchiveOrigin.imports:type_name -> rangefeed.v1.ArchiveImports
 	18, // 9: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
 	8,  // 10: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
-	9,  // 11: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
-	2,  // 12: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 13: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
-	6,  // 14: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	2,  // 15: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 16: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
-	8,  // 17: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
-	12, // 18: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
-	8,  // 19: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
-	19, // 20: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
-	16, // 21: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
-	2,  // 22: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 23: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 11: rangefeed.v1.ArchiveCarried.deleted:type_name -> rangefeed.v1.SinkReport
+	9,  // 12: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
+	2,  // 13: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 14: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
+	6,  // 15: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	2,  // 16: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 17: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
+	8,  // 18: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
+	12, // 19: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
+	8,  // 20: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
+	20, // 21: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
+	16, // 22: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
+	2,  // 23: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 24: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

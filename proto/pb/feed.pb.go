@@ -1271,7 +1271,9 @@ type FeedNowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Oldest first.
-	Timelines     []*TimelineStart `protobuf:"bytes,2,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	Timelines []*TimelineStart `protobuf:"bytes,2,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	// The end of the last loss of ranges that the cluster remembers, or 0.
+	Recovered     uint64 `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,6 +1320,13 @@ func (x *FeedNowResponse) GetTimelines() []*TimelineStart {
 		return x.Timelines
 	}
 	return nil
+}
+
+func (x *FeedNowResponse) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
 }
 
 type TimelineStart struct {
@@ -1917,10 +1926,11 @@ const file_feed_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\".\n" +
 	"\x0eFeedNowRequest\x12\x1c\n" +
-	"\ttimelines\x18\x01 \x01(\bR\ttimelines\"\\\n" +
+	"\ttimelines\x18\x01 \x01(\bR\ttimelines\"z\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x129\n" +
-	"\ttimelines\x18\x02 \x03(\v2\x1b.rangefeed.v1.TimelineStartR\ttimelines\"O\n" +
+	"\ttimelines\x18\x02 \x03(\v2\x1b.rangefeed.v1.TimelineStartR\ttimelines\x12\x1c\n" +
+	"\trecovered\x18\a \x01(\x04R\trecovered\"O\n" +
 	"\rTimelineStart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +

@@ -420,7 +420,9 @@ type Loss struct {
 	// What happened, as a clause for people.
 	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Only some ranges lost commits, and the rest of the history went on. So a position may lie beyond what was lost.
-	OfRanges      bool `protobuf:"varint,5,opt,name=of_ranges,json=ofRanges,proto3" json:"of_ranges,omitempty"`
+	OfRanges bool `protobuf:"varint,5,opt,name=of_ranges,json=ofRanges,proto3" json:"of_ranges,omitempty"`
+	// Only some ranges lost commits, as they went on from a copied directory. Unlike with of_ranges, positions are still checked.
+	OfCopy        bool `protobuf:"varint,6,opt,name=of_copy,json=ofCopy,proto3" json:"of_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *Loss) GetOfRanges() bool {
 	return false
 }
 
+func (x *Loss) GetOfCopy() bool {
+	if x != nil {
+		return x.OfCopy
+	}
+	return false
+}
+
 var File_lineage_proto protoreflect.FileDescriptor
 
 const file_lineage_proto_rawDesc = "" +
@@ -527,13 +536,14 @@ const file_lineage_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x16\n" +
 	"\x06copied\x18\x02 \x01(\bR\x06copied\x12#\n" +
 	"\rnext_timeline\x18\x03 \x01(\x06R\fnextTimeline\x12\x1b\n" +
-	"\tbackup_ts\x18< \x01(\x04R\bbackupTs\"s\n" +
+	"\tbackup_ts\x18< \x01(\x04R\bbackupTs\"\x8c\x01\n" +
 	"\x04Loss\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x04R\x05until\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1b\n" +
-	"\tof_ranges\x18\x05 \x01(\bR\bofRangesB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\tof_ranges\x18\x05 \x01(\bR\bofRanges\x12\x17\n" +
+	"\aof_copy\x18\x06 \x01(\bR\x06ofCopyB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_lineage_proto_rawDescOnce sync.Once

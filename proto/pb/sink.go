@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -71,6 +72,10 @@ func (r *SinkReport) Check() error {
 	if len(r.Consumers) > maxSinkConsumers || max(len(r.Kind), len(r.Host), len(r.Process), len(r.Destination), len(r.Formerly), len(r.Commit.GetId())) > maxSinkLabelBytes {
 		return fmt.Errorf("a sink has at most %d consumers, and a kind, host, process, destination and commit of at most %d bytes", maxSinkConsumers, maxSinkLabelBytes)
 	}
+	orders := r.Discards.GetOrders()
+	if len(r.Discards.GetDigest()) > sha256.Size || len(orders) > MaxSinkOrders || slices.ContainsFunc(orders, func(hash []byte) bool { return len(hash) != sha256.Size }) {
+		return fmt.Errorf("a sink's discards have a digest and at most %d orders, of %d bytes each", MaxSinkOrders, sha256.Size)
+	}
 	durations := []int64{r.ErrorAgeMs, r.GetDeadLetterAgeMs()}
 	for _, c := range r.Consumers {
 		if err := CheckConsumerName(c.GetName()); err != nil {
@@ -83,6 +88,9 @@ func (r *SinkReport) Check() error {
 	}
 	return CheckConsumerName(r.Name)
 }
+
+// MaxSinkOrders leaves 64 bits of a digest that no choice among the orders can make up by chance.
+const MaxSinkOrders = 192
 
 // Control's refusals of a report that have codes of their own begin with these words.
 var (

@@ -90,7 +90,9 @@ type SinkReport struct {
 	Commit *SinkCommit `protobuf:"bytes,152,opt,name=commit,proto3" json:"commit,omitempty"`
 	// How many versions the destination had given up by discarded. Control keeps the two together, and refuses a question
 	// that has fewer and no discarded with the code "discards_lost". Before cluster version 3 it is left out.
-	GivenUp       *uint64 `protobuf:"varint,153,opt,name=given_up,json=givenUp,proto3,oneof" json:"given_up,omitempty"`
+	GivenUp *uint64 `protobuf:"varint,153,opt,name=given_up,json=givenUp,proto3,oneof" json:"given_up,omitempty"`
+	// Which versions those were. Before cluster version 3 it is left out.
+	Discards      *SinkDiscards `protobuf:"bytes,154,opt,name=discards,proto3" json:"discards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,77 @@ func (x *SinkReport) GetGivenUp() uint64 {
 	return 0
 }
 
+func (x *SinkReport) GetDiscards() *SinkDiscards {
+	if x != nil {
+		return x.Discards
+	}
+	return nil
+}
+
+// SinkDiscards stand for the versions that a destination had given up by some time. A question with an earlier time and
+// no discarded is refused with the code "discards_lost", unless some of its orders make up the difference between the digests.
+type SinkDiscards struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	By    uint64                 `protobuf:"varint,1,opt,name=by,proto3" json:"by,omitempty"`
+	// The exclusive or of the SHA-256 of each KEY@TS.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In a question, such a hash of each of up to 192 versions that the user has named.
+	Orders        [][]byte `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkDiscards) Reset() {
+	*x = SinkDiscards{}
+	mi := &file_sink_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkDiscards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkDiscards) ProtoMessage() {}
+
+func (x *SinkDiscards) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkDiscards.ProtoReflect.Descriptor instead.
+func (*SinkDiscards) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SinkDiscards) GetBy() uint64 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
+func (x *SinkDiscards) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SinkDiscards) GetOrders() [][]byte {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
 // A SinkCommit reserves the numbers of its events by a compare-and-set. Control keeps the last id, and refuses a report
 // with the code "records_lost" unless that is the report's id or the one that it comes after.
 type SinkCommit struct {
@@ -327,7 +400,7 @@ type SinkCommit struct {
 
 func (x *SinkCommit) Reset() {
 	*x = SinkCommit{}
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +412,7 @@ func (x *SinkCommit) String() string {
 func (*SinkCommit) ProtoMessage() {}
 
 func (x *SinkCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +425,7 @@ func (x *SinkCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCommit.ProtoReflect.Descriptor instead.
 func (*SinkCommit) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{1}
+	return file_sink_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SinkCommit) GetId() string {
@@ -381,7 +454,7 @@ type SinkLength struct {
 
 func (x *SinkLength) Reset() {
 	*x = SinkLength{}
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +466,7 @@ func (x *SinkLength) String() string {
 func (*SinkLength) ProtoMessage() {}
 
 func (x *SinkLength) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +479,7 @@ func (x *SinkLength) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkLength.ProtoReflect.Descriptor instead.
 func (*SinkLength) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{2}
+	return file_sink_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SinkLength) GetName() string {
@@ -440,7 +513,7 @@ type SinkLengths struct {
 
 func (x *SinkLengths) Reset() {
 	*x = SinkLengths{}
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +525,7 @@ func (x *SinkLengths) String() string {
 func (*SinkLengths) ProtoMessage() {}
 
 func (x *SinkLengths) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +538,7 @@ func (x *SinkLengths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkLengths.ProtoReflect.Descriptor instead.
 func (*SinkLengths) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{3}
+	return file_sink_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SinkLengths) GetSinks() []*SinkLength {
@@ -488,7 +561,7 @@ type SinkLoad struct {
 
 func (x *SinkLoad) Reset() {
 	*x = SinkLoad{}
-	mi := &file_sink_proto_msgTypes[4]
+	mi := &file_sink_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +573,7 @@ func (x *SinkLoad) String() string {
 func (*SinkLoad) ProtoMessage() {}
 
 func (x *SinkLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[4]
+	mi := &file_sink_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +586,7 @@ func (x *SinkLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkLoad.ProtoReflect.Descriptor instead.
 func (*SinkLoad) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{4}
+	return file_sink_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SinkLoad) GetRows() uint64 {
@@ -549,7 +622,7 @@ type SinkSibling struct {
 
 func (x *SinkSibling) Reset() {
 	*x = SinkSibling{}
-	mi := &file_sink_proto_msgTypes[5]
+	mi := &file_sink_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +634,7 @@ func (x *SinkSibling) String() string {
 func (*SinkSibling) ProtoMessage() {}
 
 func (x *SinkSibling) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[5]
+	mi := &file_sink_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +647,7 @@ func (x *SinkSibling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkSibling.ProtoReflect.Descriptor instead.
 func (*SinkSibling) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{5}
+	return file_sink_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SinkSibling) GetName() string {
@@ -612,7 +685,7 @@ type SinkRun struct {
 
 func (x *SinkRun) Reset() {
 	*x = SinkRun{}
-	mi := &file_sink_proto_msgTypes[6]
+	mi := &file_sink_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +697,7 @@ func (x *SinkRun) String() string {
 func (*SinkRun) ProtoMessage() {}
 
 func (x *SinkRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[6]
+	mi := &file_sink_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +710,7 @@ func (x *SinkRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRun.ProtoReflect.Descriptor instead.
 func (*SinkRun) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{6}
+	return file_sink_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SinkRun) GetName() string {
@@ -681,7 +754,7 @@ type SinkConsumer struct {
 
 func (x *SinkConsumer) Reset() {
 	*x = SinkConsumer{}
-	mi := &file_sink_proto_msgTypes[7]
+	mi := &file_sink_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +766,7 @@ func (x *SinkConsumer) String() string {
 func (*SinkConsumer) ProtoMessage() {}
 
 func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[7]
+	mi := &file_sink_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +779,7 @@ func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkConsumer.ProtoReflect.Descriptor instead.
 func (*SinkConsumer) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{7}
+	return file_sink_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SinkConsumer) GetName() string {
@@ -740,7 +813,7 @@ type SinkReportResponse struct {
 
 func (x *SinkReportResponse) Reset() {
 	*x = SinkReportResponse{}
-	mi := &file_sink_proto_msgTypes[8]
+	mi := &file_sink_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +825,7 @@ func (x *SinkReportResponse) String() string {
 func (*SinkReportResponse) ProtoMessage() {}
 
 func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[8]
+	mi := &file_sink_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +838,7 @@ func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReportResponse.ProtoReflect.Descriptor instead.
 func (*SinkReportResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{8}
+	return file_sink_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SinkReportResponse) GetDeletions() uint64 {
@@ -780,7 +853,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\x9e\b\n" +
+	"sink.proto\x12\frangefeed.v1\"\xd7\b\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -812,7 +885,8 @@ const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"load_began\x18\xbf\x01 \x01(\x04H\x06R\tloadBegan\x88\x01\x01\x121\n" +
 	"\x06commit\x18\x98\x01 \x01(\v2\x18.rangefeed.v1.SinkCommitR\x06commit\x12\x1f\n" +
-	"\bgiven_up\x18\x99\x01 \x01(\x04H\aR\agivenUp\x88\x01\x01B\x15\n" +
+	"\bgiven_up\x18\x99\x01 \x01(\x04H\aR\agivenUp\x88\x01\x01\x127\n" +
+	"\bdiscards\x18\x9a\x01 \x01(\v2\x1a.rangefeed.v1.SinkDiscardsR\bdiscardsB\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
@@ -822,7 +896,11 @@ const file_sink_proto_rawDesc = "" +
 	"\a_lengthB\b\n" +
 	"\x06_ownedB\r\n" +
 	"\v_load_beganB\v\n" +
-	"\t_given_up\"2\n" +
+	"\t_given_up\"N\n" +
+	"\fSinkDiscards\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\x04R\x02by\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06orders\x18\x03 \x03(\fR\x06orders\"2\n" +
 	"\n" +
 	"SinkCommit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -868,29 +946,31 @@ func file_sink_proto_rawDescGZIP() []byte {
 	return file_sink_proto_rawDescData
 }
 
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_sink_proto_goTypes = []any{
 	(*SinkReport)(nil),         // 0: rangefeed.v1.SinkReport
-	(*SinkCommit)(nil),         // 1: rangefeed.v1.SinkCommit
-	(*SinkLength)(nil),         // 2: rangefeed.v1.SinkLength
-	(*SinkLengths)(nil),        // 3: rangefeed.v1.SinkLengths
-	(*SinkLoad)(nil),           // 4: rangefeed.v1.SinkLoad
-	(*SinkSibling)(nil),        // 5: rangefeed.v1.SinkSibling
-	(*SinkRun)(nil),            // 6: rangefeed.v1.SinkRun
-	(*SinkConsumer)(nil),       // 7: rangefeed.v1.SinkConsumer
-	(*SinkReportResponse)(nil), // 8: rangefeed.v1.SinkReportResponse
+	(*SinkDiscards)(nil),       // 1: rangefeed.v1.SinkDiscards
+	(*SinkCommit)(nil),         // 2: rangefeed.v1.SinkCommit
+	(*SinkLength)(nil),         // 3: rangefeed.v1.SinkLength
+	(*SinkLengths)(nil),        // 4: rangefeed.v1.SinkLengths
+	(*SinkLoad)(nil),           // 5: rangefeed.v1.SinkLoad
+	(*SinkSibling)(nil),        // 6: rangefeed.v1.SinkSibling
+	(*SinkRun)(nil),            // 7: rangefeed.v1.SinkRun
+	(*SinkConsumer)(nil),       // 8: rangefeed.v1.SinkConsumer
+	(*SinkReportResponse)(nil), // 9: rangefeed.v1.SinkReportResponse
 }
 var file_sink_proto_depIdxs = []int32{
-	7, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
-	5, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
-	4, // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
-	1, // 3: rangefeed.v1.SinkReport.commit:type_name -> rangefeed.v1.SinkCommit
-	2, // 4: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
+	6, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
+	5, // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
+	2, // 3: rangefeed.v1.SinkReport.commit:type_name -> rangefeed.v1.SinkCommit
+	1, // 4: rangefeed.v1.SinkReport.discards:type_name -> rangefeed.v1.SinkDiscards
+	3, // 5: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_sink_proto_init() }
@@ -899,14 +979,14 @@ func file_sink_proto_init() {
 		return
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[7].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

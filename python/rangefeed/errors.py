@@ -10,6 +10,10 @@ UNREADABLE = (ValueError, KeyError, TypeError, AttributeError, OverflowError, Re
 class Error(Exception):
     """The base of this package's exceptions."""
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Rebuilds the error in another process without `__init__`, whose arguments are not `args`."""
+        return Exception.__new__, (type(self), *self.args), vars(self)
+
 
 class Refused(Error):
     """A request that no node will accept."""

@@ -30,7 +30,7 @@ class Nodes:
     def __init__(self, addresses: Sequence[str], certs: str | Path | None, silence: float, give_up_after: float | None) -> None:
         if not addresses:
             raise ValueError("give the address of at least one capture node")
-        self.addresses = list(addresses)
+        self.addresses = [address.strip() for address in addresses]
         self.silence = silence
         self.give_up_after = give_up_after
         self.preferred = 0

@@ -43,6 +43,8 @@ class Roll:
 class Place:
     def __init__(self, query: Query) -> None:
         """Is where a feed with that query begins, but for its checkpoint. It raises ValueError for a history that does not fit."""
+        self.start: int | None = None
+        """Where the feed began, once a node has accepted it."""
         self.checkpoint = 0
         self.history, amid, beyond = str(query.get("history", "")).partition(_SEPARATOR)
         """That of `checkpoint`, as a node gave it."""
@@ -81,6 +83,10 @@ class Place:
             self.early = sorted(_MARK.iter_unpack(rest))
         else:
             (self.count, self.digest, self.ts), self.key = _LAST_CHANGE.unpack_from(rest), rest[_LAST_CHANGE.size :]
+
+    def before_first_checkpoint(self) -> bool:
+        """Whether a snapshot is under way, and `checkpoint` is only its start."""
+        return self.in_snapshot or (self.roll.active and self.checkpoint == self.start)
 
     def __str__(self) -> str:
         """Returns the history from which a feed goes on at exactly this place."""

@@ -1,6 +1,7 @@
 """Runs the client against scripted nodes, for what a real one does rarely or never."""
 
 import asyncio
+import gc
 import inspect
 import itertools
 import json
@@ -8,6 +9,8 @@ import logging
 import socket
 import threading
 import unittest
+import weakref
+from datetime import datetime, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from unittest import mock
@@ -43,7 +46,7 @@ def encode(event: Any) -> bytes:
 class FeedTest(unittest.TestCase):
     client: Any = Client
 
-    def serve(self, *connections: list[Any], healthy: bool = True, **options: Any) -> Client:
+    def serve(self, *connections: list[Any], healthy: bool = True, address: str = "127.0.0.1:{}", **options: Any) -> Client:
         """Returns a client whose successive connections get these events. A float is a pause."""
         script, done = list(connections), threading.Event()
         queries: list[dict[str, str]] = []
@@ -85,6 +88,8 @@ class FeedTest(unittest.TestCase):
                 bodies.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
                 self.do_GET()
 
+            do_DELETE = do_GET
+
             def log_message(self, *_: Any) -> None:
                 pass
 
@@ -93,7 +98,7 @@ class FeedTest(unittest.TestCase):
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         for cleanup in (server.server_close, server.shutdown, done.set):
             self.addCleanup(cleanup)
-        return self.client([f"127.0.0.1:{server.server_port}"] * 2, **{"give_up_after": 1, **options})
+        return self.client([address.format(server.server_port)] * 2, **{"give_up_after": 1, **options})
 
     def test_a_stream_that_breaks_in_mid_line_resumes_without_repeats(self) -> None:
         client = self.serve([A, B, b'{"type":"cha'], [A, checkpoint(12, A), B, {"type": "new"}, C, checkpoint(14, B, C), END])
@@ -200,6 +205,46 @@ class FeedTest(unittest.TestCase):
             client = self.serve([Row(b"a", b"1"), checkpoint(10), END], [consumer])
             feed, before = client.read(consumer="c", snapshot="rolling" if rolling else True), len(self.bodies)
             self.assertEqual([feed.ack() or len(self.bodies) - before for _ in feed], [0, 1])
+
+    def test_the_client_does_not_acknowledge_the_start_of_its_unfinished_snapshot(self) -> None:
+        consumer = {"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}
+        for rolling in (False, True):
+            client = self.serve([Row(b"a", b"1"), checkpoint(10), END], [consumer], [consumer])
+            feed = client.read(consumer="c", snapshot="rolling" if rolling else True)
+            for _ in feed:
+                client.ack("c", feed.checkpoint)
+            self.assertEqual(self.paths[1:], ["/v1/consumers/c", "/v1/consumers/c/ack"])
+
+    def test_a_snapshots_start_is_held_back_as_a_datetime_too(self) -> None:
+        client = self.serve([Row(b"a", b"1"), END], [{"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}])
+        feed = client.read(consumer="c", snapshot=True, from_ts=(1_800_000_000_000 << 18) - 1)
+        next(iter(feed))
+        feed.close()
+        client.ack("c", datetime.fromtimestamp(1_800_000_000, timezone.utc))
+        self.assertEqual(self.paths[1:], ["/v1/consumers/c"])
+
+    def test_the_client_forgets_the_snapshot_of_a_name_that_it_deletes(self) -> None:
+        consumer = {"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}
+        client = self.serve([Row(b"a", b"1"), END], [{"ts": "10"}], [{}], [consumer])
+        feed = client.read(consumer="c", snapshot=True)
+        next(iter(feed))
+        feed.close()
+        client.delete_consumer("c")
+        client.ack("c", 10)
+        self.assertEqual(self.paths[-1], "/v1/consumers/c/ack")
+
+    def test_the_client_keeps_no_dropped_feed_but_remembers_its_unfinished_snapshot(self) -> None:
+        consumer = {"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}
+        for rolling in (False, True):
+            client = self.serve([Row(b"a", b"1"), checkpoint(10), END], [consumer])
+            feed = client.read(consumer="c", snapshot="rolling" if rolling else True)
+            self.assertEqual(next(iter(feed)), Row(b"a", b"1"))
+            feed.close()
+            dropped = weakref.ref(getattr(feed, "inner", feed))
+            del feed
+            client.ack("c", 10)
+            gc.collect()
+            self.assertEqual((dropped(), self.paths[1:]), (None, ["/v1/consumers/c"]))
 
     def test_a_position_covers_exactly_what_a_loop_has_been_given(self) -> None:
         events = [A, B, C, checkpoint(14, A, B, C), END]
@@ -309,6 +354,15 @@ class FeedTest(unittest.TestCase):
         first = feed.transactions()  # While this lives, the feed is open.
         self.assertEqual([t.changes for t in (next(iter(first)), *feed.transactions())], [(A,), (B, C)])
 
+    def test_a_snapshot_is_asked_for_clearly_or_refused(self) -> None:
+        for unclear in 1, "yes", b"true":
+            with self.subTest(unclear), self.assertRaisesRegex(ValueError, "snapshot must be"):
+                self.serve([END]).read(snapshot=unclear)
+
+    def test_spaces_around_an_address_are_ignored(self) -> None:
+        client = self.serve([A, checkpoint(11, A), END], address=" 127.0.0.1:{} ")
+        self.assertEqual(list(client.read().changes()), [A])
+
     def test_final_errors(self) -> None:
         too_old = {"type": "error", "code": "resume_too_old", "message": "gone", "horizon": "99"}
         with self.assertRaises(ResumeTooOld) as caught:
@@ -367,6 +421,15 @@ class AsyncFeedTest(FeedTest):
                     return got
 
         self.assertEqual(self.loop.run_until_complete(asyncio.wait_for(poll(), 30)), [A, B, C])
+
+    def test_a_feed_that_has_not_connected_leaves_an_unfinished_snapshot_guarded(self) -> None:
+        client = self.serve([Row(b"a", b"1"), END], [{"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}])
+        feed = client.read(consumer="c", snapshot=True)
+        next(iter(feed))
+        feed.close()
+        client.inner.read(consumer="c", from_ts=feed.checkpoint, history=feed.history)
+        client.ack("c", 10)
+        self.assertEqual(self.paths[1:], ["/v1/consumers/c"])
 
     def test_there_is_no_position_until_a_node_has_accepted_the_feed(self) -> None:
         feed = self.serve().inner.read(from_ts=10, history="h10")

@@ -92,8 +92,15 @@ func rowsOf(t *testing.T, f *File) (rows string) {
 
 func TestStrayQuotesDoNotJoinRows(t *testing.T) {
 	const doubtful = "id\tn\r\n1\t\"big\r\n2\t5\"\r\n"
-	if _, err := open(t, doubtful, Options{Format: CSV, Delimiter: '\t'}); err == nil || !strings.Contains(err.Error(), "line 2: a quoted cell runs over") {
-		t.Errorf("a file that reads well both ways gave %v", err)
+	for _, between := range []string{"", "3\tplain\n", "\n", " \r\n", "\t\t\t\n", "3\tplain\n\n4\tplain\n", "short\n", "3\ttoo\twide\n"} {
+		content := strings.Replace(doubtful, "2\t", between+"2\t", 1)
+		if _, err := open(t, content, Options{Format: CSV, Delimiter: '\t'}); err == nil || !strings.Contains(err.Error(), "line 2: a quoted cell runs over") {
+			t.Errorf("%q, which reads both ways, gave %v", content, err)
+		}
+	}
+	const shortFirst = "id\tn\tm\n1\t\"big\n2\ta\tb\n3\ta\tb\n4\t5\"\tb\n"
+	if _, err := open(t, shortFirst, Options{Format: CSV, Delimiter: '\t'}); err == nil || !strings.Contains(err.Error(), "line 2: a quoted cell runs over") {
+		t.Errorf("whole rows after a short one gave %v", err)
 	}
 	for _, c := range []struct{ quotes, content, want string }{
 		{QuotesAreText, doubtful, `p/1 {"id":"1","n":"\"big"};p/2 {"id":"2","n":"5\""};`},

@@ -156,12 +156,17 @@ func (f *File) eachQuotedRecord(delimiter rune, visit func(line int, offset int6
 	}
 }
 
-// mayBeSeveralRows reports whether a cell has just the delimiters that it would have if two stray quotes had
-// joined whole rows. Files with tabs or bars are often written without any quoting.
+// mayBeSeveralRows reports whether a cell's first and last lines could be the end of one row and the start of another, or
+// several between them could be whole rows, as when two stray quotes have joined them. Files with tabs or bars often have no quoting.
 func mayBeSeveralRows(cells []string, delimiter rune) bool {
 	return slices.ContainsFunc(cells, func(cell string) bool {
-		breaks := strings.Count(cell, "\n")
-		return breaks > 0 && strings.Count(cell, string(delimiter)) == breaks*(len(cells)-1)
+		if !strings.Contains(cell, "\n") {
+			return false
+		}
+		isNoRow := func(line string) bool { return strings.Count(line, string(delimiter)) != len(cells)-1 }
+		lines := strings.Split(cell, "\n")
+		last := len(lines) - 1
+		return !isNoRow(lines[0]+lines[last]) || len(slices.DeleteFunc(lines[1:last], isNoRow)) > 1
 	})
 }
 

@@ -47,6 +47,18 @@ func (t txn) dispel(ctx context.Context, history *backfill.Client, doubt *kv.For
 		"nothing was written now, but this request may have been applied before: read its keys to find out, and send what is missing without an id. The cause: %v", doubt)
 }
 
+// checkNotAppliedSince is for a request that failed at first. If later ids are lost, its id may have expired, and it may then have succeeded.
+func (t txn) checkNotAppliedSince(ctx context.Context, tx *kv.Txn, history *backfill.Client, first kv.Timestamp) error {
+	_, lost, err := withDoubt(tx.Once(ctx, t.outcomeMarker("/none"))) // The stores tell of lost ids only for a key that has no commit.
+	if lost == nil || lost.Until <= first {
+		return err
+	}
+	if lost.From != 0 {
+		lost.From = max(lost.From, first)
+	}
+	return t.dispel(ctx, history, lost)
+}
+
 // countMade returns how many changes above from, and at or below until, equal one of the request's writes.
 func (t txn) countMade(ctx context.Context, history *backfill.Client, from, until timestamp.TS) (made int, _ error) {
 	writes, spans := map[string]kv.Write{}, make([]span.Span, len(t.writes))

@@ -39,15 +39,18 @@ type Gateway struct {
 	// Requests of up to minRequestBytes have room of their own, so that they never wait behind slow uploads.
 	smallRoom, largeRoom *semaphore.Weighted
 	aheadRoom            *semaphore.Weighted // See readAhead.
+	// Requests for ranges that seem to have no leader begin in trialRoom. Those that had begun before move to strandedRoom.
+	trialRoom, strandedRoom *semaphore.Weighted
+	leaderless              Leaderless
 
 	connecting *semaphore.Weighted // Guards db.
 	db         *kv.DB
 }
 
 // New adds the routes to a node. cluster returns the id of the node's cluster, which a restore changes.
-func New(n *node.Node, control []string, cluster func() uint64, history *backfill.Client) *Gateway {
+func New(n *node.Node, control []string, cluster func() uint64, history *backfill.Client, leaderless Leaderless) *Gateway {
 	g := newGateway(control, cluster)
-	g.history = history
+	g.history, g.leaderless = history, leaderless
 	if n.Certs != nil {
 		g.cfg.CA, g.cfg.Cert, g.cfg.Key = n.Certs.Files()
 	}
@@ -60,6 +63,7 @@ func newGateway(control []string, cluster func() uint64) *Gateway {
 	return &Gateway{
 		cfg: kv.Config{Control: control}, cluster: cluster, connecting: semaphore.NewWeighted(1),
 		smallRoom: semaphore.NewWeighted(maxOpenBytes), largeRoom: semaphore.NewWeighted(maxOpenBytes), aheadRoom: semaphore.NewWeighted(maxOpenBytes),
+		trialRoom: semaphore.NewWeighted(maxOpenBytes), strandedRoom: semaphore.NewWeighted(2 * maxOpenBytes),
 	}
 }
 
@@ -70,24 +74,23 @@ func (g *Gateway) Close() {
 	}
 }
 
-type handler = func(http.ResponseWriter, *http.Request) error
-
 // bounded gives a handler its share of time and memory.
-func (g *Gateway) bounded(handle handler) handler {
+func (g *Gateway) bounded(handle func(http.ResponseWriter, *http.Request, *place) error) func(http.ResponseWriter, *http.Request) error {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
 		r = r.WithContext(ctx)
-		defer g.aheadRoom.Release(g.readAhead(r))
-		size, room := weigh(r), g.smallRoom
-		if size > minRequestBytes {
+		ahead := g.readAhead(r)
+		defer g.aheadRoom.Release(ahead)
+		at, room := &place{g: g, size: weigh(r), paidAhead: r.ContentLength >= 0 && ahead >= r.ContentLength}, g.smallRoom
+		if at.size > minRequestBytes {
 			room = g.largeRoom
 		}
-		if room.Acquire(ctx, size) != nil {
-			return httpapi.Unavailable("this node has too many transactions under way; try again")
+		if err := at.enter(ctx, room); err != nil {
+			return err
 		}
-		defer room.Release(size)
-		return handle(w, r)
+		defer at.leave()
+		return handle(w, r, at)
 	}
 }
 
@@ -120,10 +123,13 @@ func (g *Gateway) connect(ctx context.Context) (_ *kv.DB, err error) {
 	return g.db, nil
 }
 
-func (g *Gateway) getKV(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) getKV(w http.ResponseWriter, r *http.Request, at *place) error {
 	p := httpapi.Query(r)
 	key := keyOf(p)
 	if err := p.Err(); err != nil {
+		return err
+	}
+	if err := at.settle(r.Context(), key); err != nil {
 		return err
 	}
 	db, err := g.connect(r.Context())
@@ -143,9 +149,12 @@ func (g *Gateway) getKV(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request, at *place) error {
 	t, err := parseTxn(httpapi.Body(w, r, maxBodyBytes), node.Caller(r.Context()).Name)
 	if err != nil {
+		return err
+	}
+	if err := at.settle(r.Context(), t.keys()...); err != nil {
 		return err
 	}
 	db, err := g.connect(r.Context())

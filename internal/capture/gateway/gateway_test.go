@@ -8,12 +8,15 @@ import (
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestLargeUploadsThatStallDoNotHoldUpSmallRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		admitted := make(chan int64, 16)
-		stall := newGateway(nil, nil).bounded(func(_ http.ResponseWriter, r *http.Request) error {
+		stall := newGateway(nil, nil).bounded(func(_ http.ResponseWriter, r *http.Request, _ *place) error {
 			admitted <- r.ContentLength
 			<-r.Context().Done()
 			return nil
@@ -30,6 +33,32 @@ func TestLargeUploadsThatStallDoNotHoldUpSmallRequests(t *testing.T) {
 	})
 }
 
+func TestACallEndsInTimeThoughItsBodyComesSlowly(t *testing.T) {
+	if knownbug.Expected(t, "An HTTP call can outlast its 15 s while a flood keeps its body from being read", "the call has taken") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const pieces, pieceBytes = 30, 2 << 10
+		body, sender := io.Pipe()
+		go func() {
+			for range pieces {
+				time.Sleep(time.Second)
+				if _, err := sender.Write(make([]byte, pieceBytes)); err != nil {
+					return
+				}
+			}
+		}()
+		r, began := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/txn", body), time.Now()
+		r.ContentLength = pieces * pieceBytes
+		err := newGateway(nil, nil).bounded(func(http.ResponseWriter, *http.Request, *place) error { return nil })(httptest.NewRecorder(), r)
+		if took := time.Since(began); took > callTimeout+time.Second || err == nil {
+			t.Errorf("the call has taken %s: %v", took, err)
+		}
+		_ = body.Close() // That ends the sender, after its next pause.
+		time.Sleep(2 * time.Second)
+	})
+}
+
 func TestUploadsThatStallDoNotHoldUpLargeRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		want := bytes.Repeat([]byte("0123456789"), maxBodyBytes/10)
@@ -38,7 +67,7 @@ func TestUploadsThatStallDoNotHoldUpLargeRequests(t *testing.T) {
 		post := func(body io.Reader, length int64) error {
 			r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/txn", body)
 			r.ContentLength = length
-			return g.bounded(func(_ http.ResponseWriter, r *http.Request) error {
+			return g.bounded(func(_ http.ResponseWriter, r *http.Request, _ *place) error {
 				got, err := io.ReadAll(r.Body)
 				if err == nil && !bytes.Equal(got, want) {
 					t.Errorf("the handler has read another body, of %d bytes", len(got))

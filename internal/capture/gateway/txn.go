@@ -89,6 +89,20 @@ func keyOf(p *httpapi.Params) []byte {
 	return key
 }
 
+// keys returns a key of each range that the request needs.
+func (t txn) keys() (keys [][]byte) {
+	if t.marker != nil {
+		keys = append(keys, t.marker)
+	}
+	for _, c := range t.conditions {
+		keys = append(keys, c.key)
+	}
+	for _, w := range t.writes {
+		keys = append(keys, w.Key)
+	}
+	return keys
+}
+
 func conditionFailed(format string, args ...any) error {
 	return httpapi.Errorf(http.StatusConflict, "condition_failed", format+", so nothing was written", args...)
 }
@@ -110,9 +124,11 @@ func (t txn) run(ctx context.Context, db *kv.DB, history *backfill.Client) (kv.T
 			} else if err != nil {
 				return err
 			} else if first != 0 {
-				return t.firstAnswer(ctx, tx, first)
-			} else if err := t.dispel(ctx, history, doubt); err != nil {
-				return err
+				return t.firstAnswer(ctx, tx, history, first)
+			} else if doubt != nil {
+				if err := cmp.Or(t.dispel(ctx, history, doubt), tx.AssumeNew(t.marker)); err != nil {
+					return err
+				}
 			}
 		}
 		switch failure, err = t.check(ctx, tx); {
@@ -151,11 +167,14 @@ func (t txn) content() []byte {
 
 // firstAnswer finds the outcome of the request that committed this id's marker. One
 // marker's absence proves nothing, since the horizon may pass that commit at any moment.
-func (t txn) firstAnswer(ctx context.Context, tx *kv.Txn, first kv.Timestamp) error {
+func (t txn) firstAnswer(ctx context.Context, tx *kv.Txn, history *backfill.Client, first kv.Timestamp) error {
 	if ts, _, err := withDoubt(tx.Once(ctx, t.outcomeMarker(writtenSuffix))); err != nil || ts == first {
 		return cmp.Or(err, errAnswered)
 	}
 	if ts, _, err := withDoubt(tx.Once(ctx, t.outcomeMarker(failedSuffix))); err != nil || ts == first {
+		if err == nil {
+			err = t.checkNotAppliedSince(ctx, tx, history, first)
+		}
 		return cmp.Or(err, conditionFailed("a condition did not hold when this id was first sent"))
 	}
 	return httpapi.Unavailable("this id was used before, and the horizon has just passed its outcome; if you send it again, it counts as new")

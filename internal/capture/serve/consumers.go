@@ -103,8 +103,8 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 			return err
 		}
 	}
-	if (report.Commit != nil || report.GivenUp != nil || report.LoadBegan != nil) && s.node.Version.Active() < version.Recorded {
-		report.Commit, report.GivenUp, report.LoadBegan = nil, nil, nil
+	if (report.Commit != nil || report.GivenUp != nil || report.Discards != nil || report.LoadBegan != nil) && s.node.Version.Active() < version.Recorded {
+		report.Commit, report.GivenUp, report.Discards, report.LoadBegan = nil, nil, nil, nil
 	}
 	return s.askAbout(ctx, report.Name, func(ctx context.Context) error {
 		err := s.cfg.Control.ReportSink(ctx, report)

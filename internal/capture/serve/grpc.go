@@ -208,12 +208,15 @@ func (s *Server) awaitPeers(ctx context.Context, known []string) {
 
 func (s service) Now(ctx context.Context, m *pb.FeedNowRequest) (*pb.FeedNowResponse, error) {
 	now, err := s.now(ctx)
-	reply := &pb.FeedNowResponse{Ts: uint64(now)}
+	if err != nil {
+		return nil, grpcError(err)
+	}
+	view, _ := s.cfg.Control.View()
+	reply := &pb.FeedNowResponse{Ts: uint64(now), Recovered: uint64(view.Lineage.Recovered())}
 	if m.GetTimelines() {
-		view, _ := s.cfg.Control.View()
 		reply.Timelines = view.Timelines.Starts()
 	}
-	return reply, grpcError(err)
+	return reply, nil
 }
 
 func (s service) Audit(ctx context.Context, m *pb.FeedAuditRequest) (*pb.FeedSum, error) {

@@ -48,7 +48,7 @@ type Policy struct {
 	MaxHold time.Duration
 	// Leaps must be complete up to any timestamp that is given as now.
 	Leaps Leaps
-	// Founded is when the cluster began. A hold from before that, such as one at 0, ages from there.
+	// Founded is when the cluster began, or began to serve after a restore or a forced promotion. A hold from before that, such as one at 0, ages from there.
 	Founded timestamp.TS
 }
 

@@ -1,7 +1,9 @@
 package live
 
 import (
+	"cmp"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -44,6 +46,43 @@ func TestOneStoresCounterIsReadWithoutCopyingTheOthers(t *testing.T) {
 		var got uint64
 		if allocations := testing.AllocsPerRun(100, func() { got = s.Counter(id) }); got != want || allocations > 0 {
 			t.Errorf("store %d has counted %d writes, but %d were read, with %v allocations", id, want, got, allocations)
+		}
+	}
+}
+
+// quorumHeard has store 1, which leads, and store 2 give their counts and those opinions. Store 3 gives none.
+func quorumHeard(t *testing.T, ofLeader, ofFollower *pb.PeerStats) bool {
+	s, began := New(), time.Now()
+	led := &pb.Range{Id: 1, Version: 1, Voters: []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}}
+	for id, report := range map[uint64]*pb.Report{
+		1: {Stats: &pb.StoreStats{Counter: 1, Peers: []*pb.PeerStats{cmp.Or(ofLeader, &pb.PeerStats{StoreId: 3})}}, Ranges: []*pb.RangeState{{Range: led, Term: 1}}},
+		2: {Stats: &pb.StoreStats{Counter: 1, Peers: []*pb.PeerStats{cmp.Or(ofFollower, &pb.PeerStats{StoreId: 3})}}},
+	} {
+		stream, err := s.Open(id, 1)
+		if err == nil {
+			err = stream.Apply(report)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return !s.QuorumsHeard().Before(began)
+}
+
+func TestNoQuorumIsHeardWithoutAVoterThatItsLeaderNeeds(t *testing.T) {
+	for name, tc := range map[string]struct {
+		ofLeader, ofFollower *pb.PeerStats
+		heard                bool
+	}{
+		"nobody needs it":                {heard: true},
+		"the leader needs the other":     {ofLeader: &pb.PeerStats{StoreId: 2, Needed: true}, heard: true},
+		"it is needed for another range": {ofFollower: &pb.PeerStats{StoreId: 3, Needed: true}, heard: true},
+		"it has died":                    {ofLeader: &pb.PeerStats{StoreId: 3, Suspected: true}, heard: true},
+		"it has died beside a full one":  {ofLeader: &pb.PeerStats{StoreId: 3, Suspected: true, Needed: true}, heard: true},
+		"the leader needs it":            {ofLeader: &pb.PeerStats{StoreId: 3, Needed: true}},
+	} {
+		if heard := quorumHeard(t, tc.ofLeader, tc.ofFollower); heard != tc.heard {
+			t.Errorf("%s, and a quorum counts as heard: %t", name, heard)
 		}
 	}
 }

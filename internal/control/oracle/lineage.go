@@ -43,6 +43,8 @@ type Break struct {
 	// OfRanges says that the loss is of some ranges only, and WriteOff lists the stores that are given up for good.
 	OfRanges bool
 	WriteOff []uint64
+	// OfCopy is OfRanges for those that go on from a copied directory.
+	OfCopy bool
 	// Rebuilt, if set, says that an empty control takes over the parent's stores. Inherited then reach up to the present.
 	Rebuilt *Rebuilt
 	// Demote, if set, ends the cluster's history, at a timestamp that Declare chooses. Resume undoes that.
@@ -113,7 +115,7 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 			lineage = lineage.ForgetSinks(end)
 		}
 		if b.Cause != "" {
-			lineage = lineage.Lose(&pb.Loss{Id: timeline.LossID(next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause, OfRanges: b.OfRanges}, horizon)
+			lineage = lineage.Lose(&pb.Loss{Id: timeline.LossID(next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause, OfRanges: b.OfRanges, OfCopy: b.OfCopy}, horizon)
 		}
 		if lineage = lineage.Forget(o.forgottenBy(b, end), end); b.GiveUpIDs {
 			lineage = lineage.GiveUpIDs()
@@ -132,7 +134,7 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 func (o *Oracle) forgottenBy(b Break, end timestamp.TS) *pb.Forgotten {
 	f := &pb.Forgotten{OutcomesUntil: uint64(end), Ids: b.LostIDs, RetentionMs: o.cfg.Retention.Milliseconds()}
 	switch {
-	case b.OfRanges:
+	case b.OfRanges, b.OfCopy:
 		f.Ids, f.WritesUntil = &pb.Period{Until: uint64(end)}, uint64(end)
 	case b.LostIDs == nil:
 		return nil

@@ -10,6 +10,7 @@
 package permits
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,6 +42,8 @@ type Node struct {
 	Rack, Shard string
 	// Run changes with each planned stop of the node, and not with a crash. It is 0 if control has not heard from the node.
 	Run uint64
+	// Stopped says that the node may have had a planned stop since it gave its Run. Its mere return could then end a permit.
+	Stopped bool
 	// A store that is Full does not count towards the quorum that a range needs to take new values.
 	Full bool
 	// Unfit says why the others could not rely on the node, as in "is down". It is empty if they could.
@@ -89,6 +92,9 @@ func Grant(r *pb.PermitsRecord, s *Survey, nodes []Node, terms *pb.Permit) error
 	}
 	End(r, s)
 	for _, n := range nodes {
+		if i := slices.IndexFunc(held, n.Has); i >= 0 && n.Run == 0 {
+			n.Run = held[i].Run
+		}
 		r.Permits = append(slices.DeleteFunc(r.Permits, n.Has), &pb.Permit{
 			Role: n.Role, Address: n.Address, Store: n.Store, Run: n.Run, Holder: terms.Holder, Granted: terms.Granted, RepairAt: terms.RepairAt,
 		})
@@ -140,7 +146,17 @@ func (q *request) check(holder string) error {
 			return err
 		}
 	}
-	return q.checkRanges()
+	return cmp.Or(q.checkRanges(), q.checkRunning())
+}
+
+// checkRunning refuses a permit that could end before its holder had used it. One who has stopped a node may still ask for more time.
+func (q *request) checkRunning() error {
+	for _, n := range q.nodes {
+		if n.Stopped && !slices.ContainsFunc(q.held, n.Has) {
+			return fmt.Errorf("%s is down or stopping already, and its return would use up a permit: start it, which needs none, or ask again once it is back", n)
+		}
+	}
+	return nil
 }
 
 func describeHeld(p *pb.Permit) string {

@@ -89,6 +89,21 @@ func TestAnUnknownRunEndsNoPermit(t *testing.T) {
 	w.ask("bob", "c2", `held by "ann"`)
 }
 
+func TestOnlyItsHolderMayAskForANodeThatHasBeenStopped(t *testing.T) {
+	for _, pair := range [][2]string{{"s1", "s2"}, {"c1", "c2"}, {"f1", "f2"}} {
+		w := newWorld(t)
+		first := w.nodes[pair[0]]
+		first.Stopped = true
+		w.ask("ann", pair[0], "ask again once it is back")
+		first.Run, first.Stopped = 7, false
+		w.ask("ann", pair[0], "")
+		first.Run, first.Stopped = 0, true // It crashes, and control restarts.
+		w.ask("ann", pair[0], "")
+		first.Run, first.Stopped = 7, false
+		w.ask("bob", pair[1], `held by "ann"`)
+	}
+}
+
 func TestNodesThatShareNothingMayStopTogether(t *testing.T) {
 	w := newWorld(t)
 	w.ask("ann", "s1 c1 f1", "")

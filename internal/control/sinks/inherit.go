@@ -23,7 +23,7 @@ func Carry(r *pb.SinksRecord) []*pb.SinkEntry {
 
 // Inherit takes over what a parent has carried, in place of any entries with the same names.
 func Inherit(r *pb.SinksRecord, parent *pb.ArchiveOrigin, now timestamp.TS) {
-	r.Inherited = proto.CloneOf(parent.Lengths)
+	r.Inherited, r.Deleted = proto.CloneOf(parent.Lengths), proto.CloneOf(parent.Carried).GetDeleted()
 	for _, e := range parent.Carried.GetSinks() {
 		forgetInherited(r, e.Report.Name)
 		e = proto.CloneOf(e)

@@ -75,13 +75,16 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return pb.ErrSuperseded
 	case !onlyAsks && report.Destination != last.GetDestination() && !hasSiblings(r, report):
 		return pb.ErrSiblingDiffers
-	case onlyAsks && report.Discarded != nil && *report.Discarded < last.GetDiscarded():
-		return fmt.Errorf("%w that its sink had stored by %d", pb.ErrDiscardsLost, last.GetDiscarded())
-	case onlyAsks && report.Discarded == nil && report.GivenUp != nil && *report.GivenUp < last.GetGivenUp():
-		return fmt.Errorf("%w, and the orders repeat %d too few", pb.ErrDiscardsLost, last.GetGivenUp()-*report.GivenUp)
+	case onlyAsks:
+		if err := checkDiscards(r, report, last); err != nil {
+			return err
+		}
+	}
+	switch {
 	case onlyAsks && report.Length != nil && *report.Length < max(last.GetLength(), inheritedLength(r, report)):
 		return pb.ErrRecordsLost
 	case onlyAsks && found && report.GetDiscarded() > last.GetDiscarded(): // Its partition may have ended before it could report that.
+		last.Discards = laterDiscards(report, last)
 		last.Discarded, last.GivenUp = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now)))), cmp.Or(report.GivenUp, last.GivenUp)
 		return nil
 	case onlyAsks, found && stale(report, last) && report.Started <= started && report.GetDiscarded() <= last.GetDiscarded():
@@ -95,7 +98,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), last.GetError()
 	entry.Report.Destination = cmp.Or(report.Destination, last.GetDestination())
 	entry.Report.Formerly, entry.Report.Started = "", max(started, min(report.Started, uint64(now)))
-	entry.Report.Siblings = nil
+	entry.Report.Siblings, entry.Report.Discards = nil, laterDiscards(report, last)
 	entry.Report.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
 	if report.GetDiscarded() < last.GetDiscarded() {
 		entry.Report.GivenUp = last.GivenUp
@@ -243,10 +246,11 @@ func OnlyOf(r *pb.SinksRecord, name string) []string {
 }
 
 // Delete completes the deletion that found the name's count at deletions. It
-// forgets the sink, unless that has reported since.
+// forgets all of the sink but its discards, unless that has reported since.
 func Delete(r *pb.SinksRecord, name string, deletions uint64) {
 	forgetInherited(r, name)
 	if i, found := search(r, name); found && r.Sinks[i].Report.GetDeletions() <= deletions {
+		keepDiscards(r, r.Sinks[i].Report)
 		r.Sinks = slices.Delete(r.Sinks, i, i+1)
 	}
 }

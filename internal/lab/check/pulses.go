@@ -176,8 +176,22 @@ func (l level) String() string {
 }
 
 func (l level) calmBeside(baseline level) bool {
-	return l.age <= max(calmAge, calmFactor*baseline.age) && l.latency <= max(calmLatency, calmFactor*baseline.latency) &&
-		l.failed <= baseline.failed+CalmPulses/10
+	return l.freshBeside(baseline) && l.quickBeside(baseline) && l.failed <= baseline.failed+CalmPulses/10
+}
+
+func (l level) freshBeside(baseline level) bool {
+	return l.age <= max(calmAge, calmFactor*baseline.age)
+}
+
+func (l level) quickBeside(baseline level) bool {
+	return l.latency <= max(calmLatency, calmFactor*baseline.latency)
+}
+
+// MerelySlow ends a violation of returns-to-calm in which the checkpoint is fresh, and most pulses commit within their time limit.
+const MerelySlow = "the checkpoint keeps up, but commits are slow"
+
+func (l level) merelySlowBeside(baseline level) bool {
+	return l.freshBeside(baseline) && !l.quickBeside(baseline) && l.failed < CalmPulses/2
 }
 
 func baselineOf(h *history.History) level {
@@ -220,8 +234,11 @@ func returnsToCalm(w *world, r *Result) {
 				slowest = max(slowest, at-p.Call)
 			} else {
 				samples := samplesIn(h, p.Interval)
-				r.explain("%.0fs after %s, the control client still saw %s; before, it saw %s",
-					(p.Return - p.Call).Seconds(), p.After, levelOf(samples[max(0, len(samples)-CalmPulses):]), baselineOf(h))
+				last, baseline, remark := levelOf(samples[max(0, len(samples)-CalmPulses):]), baselineOf(h), ""
+				if len(samples) >= CalmPulses && last.merelySlowBeside(baseline) {
+					remark = "; " + MerelySlow
+				}
+				r.explain("%.0fs after %s, the control client still saw %s; before, it saw %s%s", (p.Return - p.Call).Seconds(), p.After, last, baseline, remark)
 			}
 		}
 	}

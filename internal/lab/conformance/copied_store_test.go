@@ -1,15 +1,20 @@
 package conformance
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
 // Only two stores have a commit. One is lost, and the other, whose counts control has not heard, returns as an older copy.
@@ -44,5 +49,97 @@ func TestACopiedStoreAndALostOneLoseNoCommitInSilence(t *testing.T) {
 	s.holds("invoice/1", "a")
 	if e := open.await("error"); e.Code != "data_lost" {
 		t.Errorf("a feed that stayed open ended with %+v", e)
+	}
+}
+
+// The third store answers its peers and control, so the checkpoint goes on, but its link is too narrow to bring it the commit.
+func TestAnAcceptedCopyLosesNoSettledCommitInSilence(t *testing.T) {
+	acceptCopyBesideALaggingStore(t, false)
+}
+
+func TestAnAcceptedCopyOfAStoreThatDiedFirstLosesNoSettledCommitInSilence(t *testing.T) {
+	acceptCopyBesideALaggingStore(t, true)
+}
+
+func acceptCopyBesideALaggingStore(t *testing.T, diesFirst bool) {
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	lost, copied, lagging := s.Stores[0], s.Stores[1], s.Stores[2]
+	s.putOn("invoice/1", lost, copied, lagging)
+	id, open := fmt.Sprint(s.storeID(copied)), s.feed("prefix=invoice/")
+	kept := s.commit("invoice/1", "a")
+	open.past(kept[0].TS)
+
+	hear := rig.Apply(fault.Rule{From: []string{copied.Name}, To: []string{s.Controls[0].Name, lagging.Name}, Cut: true, Reset: true})
+	widen := rig.Apply(fault.Rule{From: []string{lost.Name}, To: []string{lagging.Name}, BytesPerSec: 100_000, Reset: true})
+	copied.Pause()
+	putBack := s.copyFiles(copied)
+	copied.Resume()
+	filler := make([]byte, 256<<10)
+	for i := range 16 {
+		_, _ = rand.Read(filler)
+		s.commit(fmt.Sprint("load/", i), string(filler))
+	}
+	commit := s.commit("invoice/1", "b")[0].TS
+	issue := ""
+	if diesFirst {
+		issue = "After `store accept-copy`, accepting the loss can accept a position whose changes are gone"
+		copied.Kill()
+	}
+	_, beyond := open.upTo(func(e event) bool { // The commit may be settled only once the third store has it.
+		return time.Since(commit.time()) > 25*time.Second || e.Type == "checkpoint" && ts(must(timeline.Parse(e.History)).Settled) > commit
+	})
+	each([]*cluster.Node{lost, copied, lagging}, (*cluster.Node).Kill)
+	hear()
+	widen()
+	s.must(errors.Join(os.RemoveAll(lost.Dir), putBack(copied), s.Start()))
+
+	s.says("rangefeed store accept-copy", "status")
+	losses := s.decide("store", "accept-copy", id).Losses
+	if strings.TrimSpace(string(s.rangefeed(0, "kv", "get", "invoice/1"))) == "b" {
+		kept = append(kept, change(commit, "invoice/1", "b"))
+	} else if len(losses) != 1 || commit <= ts(losses[0].From) {
+		t.Errorf("the commit at %d is gone, and the declared losses are %+v", commit, losses)
+	} else if beyond.Type == "checkpoint" && beyond.TS >= commit {
+		if status, body := s.resume(beyond, "prefix=invoice/&"+s.acceptingLosses()); status == 200 {
+			knownbug.Excuse(t, issue, "a position beyond the lost commit is accepted")
+		} else if status != 409 && status != 410 {
+			t.Errorf("a position beyond the lost commit got %d %s", status, body)
+		}
+	}
+	s.feed("prefix=invoice/&from=%d&until=%d&%s", kept[0].TS-1, commit, s.acceptingLosses()).ends(commit, kept)
+}
+
+// The range of the ids keeps its quorum, so a request's id outlives its write.
+func TestAnAcceptedCopyConfirmsNoRequestAndNoPositionThatItHasLost(t *testing.T) {
+	const request = `{"id":"1","put":[{"key":"invoice/1","value":"b"}]}`
+	s, rig := startRiggedSite(t, cluster.Config{Stores: 5, Captures: 1})
+	lost, copied, ignorant := s.Stores[0], s.Stores[1], s.Stores[2]
+	s.call(s.control, `POST /v1/ranges/split {"keys":["m"]}`).is(200)
+	s.putOn("invoice/1", lost, copied, ignorant)
+	s.putOn("m", s.Stores[3], s.Stores[4], ignorant)
+	id, open := fmt.Sprint(s.storeID(copied)), s.feed("")
+	open.past(s.commit("invoice/1", "a")[0].TS)
+
+	hear := rig.Apply(fault.Rule{From: []string{copied.Name}, To: []string{s.Controls[0].Name, s.Stores[3].Name, s.Stores[4].Name}, Cut: true, Reset: true})
+	ignorant.Kill()
+	copied.Pause()
+	putBack := s.copyFiles(copied)
+	copied.Resume()
+	position := open.position([]event{{TS: committedAt(s.call(s.capture, "POST /v1/txn "+request))}})
+	each([]*cluster.Node{lost, copied}, (*cluster.Node).Kill)
+	hear()
+	s.must(errors.Join(os.RemoveAll(lost.Dir), putBack(copied), s.Start()))
+
+	s.says("rangefeed store accept-copy", "status")
+	s.decide("store", "accept-copy", id)
+	s.holds("invoice/1", "a")
+	s.refuses(position, s.acceptingLosses())
+	var status int
+	s.eventually("the repeat is answered", func() bool {
+		status = s.request(s.capture, "POST /v1/txn", request).StatusCode
+		return status != 503
+	})
+	if status != 504 {
+		t.Errorf("a request whose write is gone got %d", status)
 	}
 }

@@ -12,11 +12,23 @@ import (
 )
 
 func TestRequestsForARangeWithoutAQuorumLeaveRoomForOthers(t *testing.T) {
-	if knownbug.Expected(t, "Hundreds of HTTP requests for a range without a quorum can hold up those for other ranges", "a key of a sound range had no answer") {
+	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
+	s.killUntilNamed(2)
+	s.answersBesideACrowdFor("a")
+}
+
+func TestRequestsForAKeyThatADeadRangeKeepsLockedLeaveRoomForOthers(t *testing.T) {
+	if knownbug.Expected(t, "Hundreds of HTTP requests for a key that stays locked can hold up those for other keys", "a key of a sound range had no answer") {
 		return
 	}
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
-	s.killUntilNamed(2)
+	stop := s.setApartKeysBelowM()
+	s.leaveOpen("a", "y")
+	stop()
+	s.answersBesideACrowdFor("y")
+}
+
+func (s site) answersBesideACrowdFor(stuck string) {
 	s.call(s.capture, "GET /v1/kv?key=z").is(404)
 	get := func(ctx context.Context, key string) error {
 		resp, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.capture+"/v1/kv?key="+key, nil)))
@@ -27,14 +39,14 @@ func TestRequestsForARangeWithoutAQuorumLeaveRoomForOthers(t *testing.T) {
 	}
 	var callers sync.WaitGroup
 	defer callers.Wait()
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	ctx, cancel := context.WithTimeout(s.Context(), 8*time.Second)
 	defer cancel()
 	for range 300 {
-		callers.Go(func() { _ = get(ctx, "a") }) // It can only fail.
+		callers.Go(func() { _ = get(ctx, stuck) }) // It can only fail.
 	}
 	for range 20 {
 		if err := get(ctx, "z"); err != nil {
-			t.Fatalf("a key of a sound range had no answer: %v", err)
+			s.Fatalf("a key of a sound range had no answer: %v", err)
 		}
 		time.Sleep(50 * time.Millisecond)
 	}

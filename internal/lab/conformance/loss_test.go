@@ -3,6 +3,7 @@ package conformance
 import (
 	"errors"
 	"fmt"
+	"net/http/httputil"
 	"net/url"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // acceptingLosses returns the part of a query that accepts every loss which has been declared.
@@ -99,5 +101,18 @@ func (s *site) vouchesForNoDestination(owned client.Timestamp) {
 		if refused, is := errors.AsType[*client.RefusedError](err); !is || refused.Code != code {
 			s.must(errors.Join(fmt.Errorf("a sink's question was not refused with %s", code), err))
 		}
+	}
+}
+
+func TestAnIDThatNamesNoLossIsNotDroppedInSilence(t *testing.T) {
+	if knownbug.Expected(t, "An id in `accept_loss` that names no loss is ignored in silence", "says nothing of the id") {
+		return
+	}
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.feed("").await("checkpoint")
+	now := s.now()
+	resp := s.request(s.capture, fmt.Sprintf("GET /v1/feed?from=%d&until=%d&accept_loss=misspelt", now, now), "")
+	if reply := string(must(httputil.DumpResponse(resp, true))); !strings.Contains(reply, "misspelt") {
+		t.Errorf("the reply, with %s, says nothing of the id", resp.Status)
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/version"
 )
 
@@ -146,6 +148,57 @@ func TestACrashDoesNotUseUpAPermit(t *testing.T) {
 		s.call(s.control, `POST /v1/permits {"nodes":[%q]}`, second.Addr()).names(409, "permit release "+first.Addr())
 		s.must(first.Restart())
 		s.must(second.AwaitPermit(s.context(), admin))
+	}
+}
+
+// Its return would end the permit, and a peer could be stopped while the holder had yet to restart it.
+func TestANodeThatHasBeenStoppedGetsAPermitOnlyOnceItIsBack(t *testing.T) {
+	s := startSite(t, cluster.Config{Controls: 3, Captures: 2})
+	admin := s.admin(s.ControlAddrs()...)
+	for _, nodes := range [][]*cluster.Node{s.Stores, s.Captures, s.Controls} {
+		first, second := nodes[1], nodes[0]
+		s.awaitProbe(first, "/readyz", 200)
+		s.awaitLeave(admin)
+		first.Stop()
+		s.eventually(first.Name+" is refused a permit", func() bool {
+			_, err := admin.TakePermits(s.context(), client.PermitRequest{Nodes: []string{first.Addr()}})
+			s.must(first.ReleasePermit(s.context(), admin)) // Control may have yet to hear of the stop.
+			return strings.Contains(fmt.Sprint(err), "start it, which needs none")
+		})
+		s.must(first.Start())
+		s.must(first.AwaitPermit(s.context(), admin))
+		s.awaitProbe(first, "/readyz", 200)
+		s.awaitLeave(admin)
+		s.eventually(second.Name+" must wait for that permit", func() bool {
+			_, err := admin.TakePermits(s.context(), client.PermitRequest{Nodes: []string{second.Addr()}})
+			if err == nil {
+				t.Fatalf("%s and %s may be stopped together", first.Name, second.Name)
+			}
+			return strings.Contains(err.Error(), "permit release "+first.Addr())
+		})
+		s.must(first.ReleasePermit(s.context(), admin))
+	}
+}
+
+func TestAStopThatControlMissedDoesNotUseUpALaterPermit(t *testing.T) {
+	if knownbug.Expected(t, "A permit can end unused if its store had been stopped out of control's hearing", "may be stopped together") {
+		return
+	}
+	s := startSite(t, cluster.Config{Captures: 1})
+	admin, first, second := s.admin(s.control), s.Stores[1], s.Stores[0]
+	s.awaitLeave(admin)
+	s.eventually("control has had its report", func() bool {
+		st, err := admin.Status(s.context())
+		return err == nil && st.Stores[s.storeID(first)-1].DiskFreeBytes > 0
+	})
+	first.Kill()
+	(&node.Node{Dir: first.Dir}).EndRun() // As at a SIGTERM, of which it could tell nobody.
+	s.must(first.AwaitPermit(s.context(), admin))
+	s.must(first.Start())
+	s.awaitProbe(first, "/readyz", 200)
+	s.awaitLeave(admin)
+	if second.AwaitPermit(s.context(), admin) == nil {
+		t.Errorf("%s and %s may be stopped together", first.Name, second.Name)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
@@ -131,6 +132,7 @@ func TestOurWriterCommitsWithARoundTripOf600MillisecondsToEveryNode(t *testing.T
 func TestOurWriterLosesNoTransactionWhenTheStoresBecomeDistant(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	for _, delay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+		s.restart(nil, intact) // For a new client. One that has measured the jump before counts as distant, which is the next test's case.
 		s.commit("doc", "near")
 		undo := rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: delay})
 		txn := must(s.db.Begin())
@@ -138,6 +140,33 @@ func TestOurWriterLosesNoTransactionWhenTheStoresBecomeDistant(t *testing.T) {
 			t.Errorf("the first commit from %s away failed: %v", delay, err)
 		}
 		undo()
+	}
+}
+
+func TestOurDistantWriterLosesNoTransactionWhenItsRoundTripJumps(t *testing.T) {
+	if knownbug.Expected(t, "A Go writer that is over 100 ms from the stores can lose a transaction when its round trip jumps", "the first commit after the jump was rolled back") {
+		return
+	}
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	undoDistance := rig.Apply(fault.Rule{From: namesOf(s.Nodes()), To: outside, Delay: 120 * time.Millisecond})
+	db := must(kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()}))
+	defer db.Close()
+	commit := func(value string) error {
+		txn := must(db.Begin())
+		return errors.Join(txn.Set([]byte("doc"), []byte(value)), txn.Commit(s.context()))
+	}
+	for range 6 { // The client measures the round trip meanwhile, which needs six round trips.
+		s.eventually("the writer commits from afar", func() bool { return commit("far") == nil })
+	}
+	undoJump := rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: 580 * time.Millisecond})
+	err := commit("farther")
+	undoJump()
+	undoDistance()
+	switch held := string(must(must(s.db.Begin()).Get(s.context(), []byte("doc"))).Value); {
+	case err != nil && held == "far":
+		t.Errorf("the first commit after the jump was rolled back: %v", err)
+	case err != nil || held != "farther":
+		t.Errorf("the commit gave %v, and the key has %q", err, held)
 	}
 }
 

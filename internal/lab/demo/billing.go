@@ -18,7 +18,8 @@ const (
 type billing struct {
 	from, until client.Timestamp
 	reader      *client.Reader
-	toShow      atomic.Int32 // Changes still to be put on the screen.
+	toShow      atomic.Int32  // Changes still to be put on the screen.
+	begun       chan struct{} // Closed at the first change, or at the end if there is none.
 
 	mu         sync.Mutex
 	total      client.Sum
@@ -28,7 +29,7 @@ type billing struct {
 
 // openBilling reads a period that ends a second before the traffic does, so that its boundary cuts through live commits.
 func openBilling(ctx context.Context, feeds *client.Client, start time.Time, seconds int) (b *billing, err error) {
-	b = &billing{until: client.LastBefore(start.Add(time.Duration(seconds-1) * time.Second))}
+	b = &billing{until: client.LastBefore(start.Add(time.Duration(seconds-1) * time.Second)), begun: make(chan struct{})}
 	if b.reader, err = feeds.Read(ctx, client.Options{Until: &b.until}); err != nil {
 		return nil, err
 	}
@@ -40,6 +41,8 @@ func (b *billing) showChanges() { b.toShow.Store(changesShown) }
 
 func (b *billing) read(ctx context.Context, s *screen) error {
 	defer b.reader.Close()
+	begin := sync.OnceFunc(func() { close(b.begun) })
+	defer begin()
 	pulsing, stop := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -52,6 +55,7 @@ func (b *billing) read(ctx context.Context, s *screen) error {
 		}
 		b.mu.Lock()
 		for c := range batch.All() {
+			begin()
 			b.total = b.total.Plus(c.Sum())
 			if b.toShow.Add(-1) >= 0 {
 				s.change(c)
@@ -75,11 +79,15 @@ func (b *billing) showPulses(ctx context.Context, s *screen) {
 			return
 		case <-ticker.C:
 		}
-		b.mu.Lock()
-		if b.total.Count > 0 {
-			s.pulse(b.checkpoint, b.total.Count, max(b.oldest, time.Since(b.checkpoint.Time())))
-		}
-		b.oldest = 0
-		b.mu.Unlock()
+		b.showPulse(s)
 	}
+}
+
+func (b *billing) showPulse(s *screen) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.total.Count > 0 {
+		s.pulse(b.checkpoint, b.total.Count, max(b.oldest, time.Since(b.checkpoint.Time())))
+	}
+	b.oldest = 0
 }

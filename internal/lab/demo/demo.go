@@ -51,6 +51,7 @@ type show struct {
 	admin   *client.Admin
 	session *bench.Session
 	billing *billing
+	group   *errgroup.Group // For work that outlasts its scene.
 	rate    int
 }
 
@@ -114,6 +115,7 @@ func (s *show) perform(ctx context.Context, feeds *client.Client, seconds int) (
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	s.group = group
 	group.Go(func() error { return s.billing.read(ctx, s.screen) })
 	group.Go(func() error { return s.session.Consume(ctx, bench.Consumer{Name: "search", Prefer: 1}) })
 	group.Go(func() error {
@@ -122,15 +124,24 @@ func (s *show) perform(ctx context.Context, feeds *client.Client, seconds int) (
 		}
 		return s.session.EndFeeds(ctx)
 	})
-	from := 0
-	for _, sc := range scenes {
-		w := result.Window{From: from, To: from + sc.seconds}
-		from = w.To
-		group.Go(func() error {
-			return s.session.During(ctx, w, func(context.Context) error { return sc.begin(s, ctx) })
-		})
-	}
+	group.Go(func() error { return s.playScenes(ctx) })
 	return group.Wait()
+}
+
+// playScenes begins each scene on time, or on a slow machine once the one before has shown a checkpoint.
+func (s *show) playScenes(ctx context.Context) error {
+	var w result.Window
+	for i, sc := range scenes {
+		if i > 0 {
+			<-s.billing.begun
+			s.billing.showPulse(s.screen)
+		}
+		w = result.Window{From: w.To, To: w.To + sc.seconds}
+		if err := s.session.During(ctx, w, func(context.Context) error { return sc.begin(s, ctx) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *show) introduce(context.Context) error {
@@ -153,7 +164,8 @@ func (s *show) killStore(ctx context.Context) error {
 
 func (s *show) splitRanges(ctx context.Context) error {
 	s.screen.heading("Splitting the %d ranges into %d, under load and with that store still dead", firstRanges, finalRanges)
-	return s.admin.Split(ctx, workload.Boundaries(finalRanges)...)
+	s.group.Go(func() error { return s.admin.Split(ctx, workload.Boundaries(finalRanges)...) })
+	return nil
 }
 
 func (s *show) killCapture(context.Context) error {

@@ -37,6 +37,7 @@ type clients struct {
 	patience  time.Duration
 	seed      uint64
 	admin     *client.Admin
+	founded   time.Time // When the cluster first started.
 	began     client.Timestamp
 	consumers []*consumer
 	stop      func()
@@ -277,7 +278,7 @@ func (u *clients) present(ctx context.Context, dice *rand.Rand, down bool) ([]hi
 		}
 		all = append(all, p)
 	}
-	return all, nil
+	return all, u.checkStartOfLosses(ctx, all)
 }
 
 // sample picks of n checkpoints those around the copy, the last, and some others.
@@ -316,10 +317,46 @@ func (u *clients) acrossLoss(ctx context.Context, read func(accepted []string) e
 	if err == nil || !u.witnessed {
 		return err
 	}
-	if status, _ := u.admin.Status(ctx); status != nil && len(status.Losses) == 1 && strings.Contains(err.Error(), status.Losses[0].ID) {
-		return read([]string{status.Losses[0].ID})
+	status, _ := u.admin.Status(ctx)
+	if status == nil || len(status.Losses) != 1 || !strings.Contains(err.Error(), status.Losses[0].ID) {
+		return err
 	}
-	return err
+	if err := u.checkLoss(status.Losses[0]); err != nil {
+		return err
+	}
+	return read([]string{status.Losses[0].ID})
+}
+
+// maxUnsettled is how long before its cluster's first start a loss may begin, if nothing had settled when the disks were copied.
+const maxUnsettled = 10 * time.Second
+
+// checkLoss requires that a loss is that of the witnessed restore, and reaches all that consumers had received before it.
+func (u *clients) checkLoss(loss client.Loss) error {
+	if !strings.Contains(loss.Cause, "a capture node remembers") || loss.From.Time().Before(u.founded.Add(-maxUnsettled)) {
+		return fmt.Errorf("the restore does not explain that %s", loss)
+	}
+	for _, c := range u.consumers {
+		if checkpoints, _ := c.received(); len(checkpoints) > 0 && checkpoints[len(checkpoints)-1].TS > loss.Until {
+			return fmt.Errorf("the loss ends at %s, and consumer %s had come to %s", loss.Until, c.name, checkpoints[len(checkpoints)-1].TS)
+		}
+	}
+	return nil
+}
+
+// checkStartOfLosses requires that no position has diverged before a loss begins.
+func (u *clients) checkStartOfLosses(ctx context.Context, positions []history.Position) error {
+	var status *client.ClusterStatus
+	if err := u.insist(ctx, u.patience, func(ctx context.Context) (err error) { status, err = u.admin.Status(ctx); return err }); err != nil {
+		return err
+	}
+	for _, loss := range status.Losses {
+		for _, p := range positions {
+			if p.Answer == history.Diverged && p.TS <= history.TS(loss.From) {
+				return fmt.Errorf("the loss begins at %s, and position %d of %s has diverged", loss.From, p.TS, p.Consumer)
+			}
+		}
+	}
+	return nil
 }
 
 // downPatience is how long a cluster that is not ready gets for each answer.

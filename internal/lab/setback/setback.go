@@ -73,6 +73,7 @@ func Run(ctx context.Context, cfg Config) (detail string, _ []history.Position, 
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
 	r := &round{Config: cfg, Rand: rand.New(rand.NewPCG(cfg.Seed, uint64(slices.Index(Copies(), cfg.Copy)))), cluster: c, backup: filepath.Join(c.Dir, "backup")}
+	founded := time.Now()
 	if err := r.start(ctx, cfg.Patience); err != nil {
 		return "", nil, err
 	}
@@ -100,7 +101,7 @@ func Run(ctx context.Context, cfg Config) (detail string, _ []history.Position, 
 	}
 	detail = fmt.Sprintf("a restore from %s copies that lost %s, with capture %s", cfg.Copy, lost, captures)
 
-	users.witnessed = captures == leftRunning
+	users.founded, users.witnessed = founded, captures == leftRunning
 	patience := cfg.Patience
 	if cfg.Copy == Running {
 		patience = tornPatience

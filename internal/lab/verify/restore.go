@@ -31,6 +31,8 @@ const (
 	restoreLife = 3 * time.Second
 	// restoreFaults is the longest that faults hold up the restore.
 	restoreFaults = 10 * time.Second
+	// maxLogLead is how far the log may end ahead of the new cluster's clocks. A restore refuses to wait for over a minute.
+	maxLogLead = 30 * time.Second
 )
 
 // An operator keeps a log and takes a backup amid the load and the faults, and later restores them. It uses the real commands.
@@ -143,8 +145,9 @@ func (o *operator) restore(ctx context.Context, plan fault.Plan) ([]*history.His
 		return nil, err
 	}
 	defer rig.Close()
-	// A skewed clock may have left the original's timestamps hours ahead.
-	if err := cmp.Or(rig.ShiftClocks(max(time.Until(client.Timestamp(end).Time()), 0)), rig.Start()); err != nil {
+	// A skewed clock may have left the original's timestamps hours ahead. The restore must still wait for the end of the log.
+	shift := max(time.Until(client.Timestamp(at).Time()), time.Until(client.Timestamp(end).Time())-maxLogLead, 0)
+	if err := cmp.Or(rig.ShiftClocks(shift), rig.Start()); err != nil {
 		return nil, err
 	}
 	if err := rig.WaitReady(limited); err != nil {
@@ -167,7 +170,24 @@ func (o *operator) restore(ctx context.Context, plan fault.Plan) ([]*history.His
 	h, err := clients.Inspect(ctx, clients.Config{
 		Control: cluster.Advertised(rig.Controls), Capture: cluster.Advertised(rig.Captures), Process: "restored", Seed: o.cfg.Seed, Patience: o.cfg.Patience,
 	}, o.backup, at)
+	o.w.Await("the restore declares the loss of the rest of the log", func(ctx context.Context) error {
+		return checkLoss(ctx, rig.Cluster, client.Timestamp(at), client.Timestamp(end))
+	})
 	return []*history.History{h}, err
+}
+
+// checkLoss requires that a cluster has declared a loss which covers all above from, up to until.
+func checkLoss(ctx context.Context, c *cluster.Cluster, from, until client.Timestamp) error {
+	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	status, err := admin.Status(ctx)
+	if err == nil && !slices.ContainsFunc(status.Losses, func(l client.Loss) bool { return l.From <= from && l.Until >= until }) {
+		return fmt.Errorf("the commits from %s to %s are given up, and the losses are %v", from, until, status.Losses)
+	}
+	return err
 }
 
 // restoredControl also splits the ranges while they are filled. No skewed clock may take its horizon past the backup.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -67,8 +68,10 @@ func TestPromisesHoldUnderOverlappingFaults(t *testing.T) {
 	restless := slices.IndexFunc(v.Results, func(r check.Result) bool { return r.Name == "returns-to-calm" && r.Violations > 0 })
 	if restless >= 0 && runtime.NumCPU() <= 2 { // Another package's tests then share them.
 		r := &v.Results[restless]
-		knownbug.Excuse(t, "A hot key's losers can keep all commits slow in a cluster with under two cores", r.Examples[0])
-		r.Violations, r.Examples = 0, nil
+		for len(r.Examples) == r.Violations && r.Violations > 0 && strings.HasSuffix(r.Examples[0], check.MerelySlow) {
+			knownbug.Excuse(t, "A hot key's losers can keep all commits slow in a cluster with under two cores", r.Examples[0])
+			r.Violations, r.Examples = r.Violations-1, r.Examples[1:]
+		}
 	}
 	mustPass(t, v)
 	for _, honest := range []string{"hot-key", "distant", "heartbeat-flood", "pile-up"} {

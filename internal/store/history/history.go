@@ -24,6 +24,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/scan"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -50,8 +51,8 @@ type Config struct {
 	Cluster, Store uint64
 	// Timeline returns the id of the store's current timeline.
 	Timeline func() uint64
-	// Backup returns [timeline.Lineage.Backup]. Only reads of ids need it.
-	Backup func() timestamp.TS
+	// Lineage is needed only for reads of ids.
+	Lineage func() timeline.Lineage
 	// Budget is shared with the store's other scans.
 	Budget *scan.Budget
 }
@@ -125,7 +126,7 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 	r := &read{budget: s.cfg.Budget, req: req, resp: &pb.HistoryResponse{}, from: timestamp.TS(req.GetFrom()), until: timestamp.TS(req.GetUntil())}
 	admit := s.cfg.Budget.Gentle
 	if r.ids() {
-		if r.backup = s.cfg.Backup(); time.Since(r.from.Time()) < recentAge { // A backup's log waits for these.
+		if r.lineage = s.cfg.Lineage(); time.Since(r.from.Time()) < recentAge { // A backup's log waits for these.
 			admit = s.admitRecent
 		}
 	}
@@ -165,10 +166,10 @@ type read struct {
 	req         *pb.HistoryRequest
 	resp        *pb.HistoryResponse
 	from, until timestamp.TS
-	backup      timestamp.TS // Of a read of ids.
-	leg         *scan.Leg    // Of a read of rows.
-	ready       []scan.Part  // Led, resolved, and not known to be empty.
-	resolved    timestamp.TS // Of the first of those.
+	lineage     timeline.Lineage // For a read of ids.
+	leg         *scan.Leg        // Of a read of rows.
+	ready       []scan.Part      // Led, resolved, and not known to be empty.
+	resolved    timestamp.TS     // Of the first of those.
 	beyond      []*pb.HistoryPart
 }
 
@@ -309,7 +310,7 @@ type outcome struct {
 func (r *read) readPart(step *scan.Step, part scan.Part) (o outcome) {
 	visit := func(c change.Change) { o.changes = scan.Append(o.changes, c, step.Allowance) }
 	if r.ids() {
-		o.rest, o.done, o.err = step.IDs(part, r.from, r.until, r.backup, visit)
+		o.rest, o.done, o.err = step.IDs(part, r.from, r.until, r.lineage.Backup(), r.lineage.MayHaveExpired(), visit)
 		return o
 	}
 	if r.sums() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -42,12 +43,21 @@ func TestASecondaryIsAcknowledgedOnlyUnderItsPrimarysName(t *testing.T) {
 
 func TestASecondaryThatComesFirstWaitsForItsPrimary(t *testing.T) {
 	t.Parallel()
+	t.Run("briefly", func(t *testing.T) { secondaryComesFirst(t, TickInterval, nil) })
+	// By now it takes its primary for the loser of a hot key. So it asks rarely, and is silent if a push removes its lock.
+	t.Run("long", func(t *testing.T) {
+		secondaryComesFirst(t, 300*time.Millisecond, map[string]time.Duration{"the same name": 200 * time.Millisecond, "another name": maxOwnerWait})
+	})
+}
+
+// secondaryComesFirst requires an answer within three ticks of what becomes of the primary, except in the slower cases.
+func secondaryComesFirst(t *testing.T, lead time.Duration, slower map[string]time.Duration) {
 	for _, then := range []string{"the same name", "another name", "a rollback", "nothing"} {
 		c := newRig(t, 3)
 		c.split("m")
 		old, renamed := c.certified("a")
 		a := c.nodes[1].submit(byName(old.prewrite("z")))
-		if c.run(300 * time.Millisecond); a.done {
+		if c.run(lead); a.done {
 			t.Fatalf("without a primary it got %+v", a)
 		}
 		switch then {
@@ -55,7 +65,6 @@ func TestASecondaryThatComesFirstWaitsForItsPrimary(t *testing.T) {
 			old.lock("a")
 		case "another name":
 			renamed.lock("a")
-			c.run(maxOwnerWait) // A push may remove its lock before it asks again.
 		case "a rollback":
 			c.call(rollbackOf("a", old.start))
 			c.call(old.own(rollbackOf("z", old.start)))
@@ -66,7 +75,7 @@ func TestASecondaryThatComesFirstWaitsForItsPrimary(t *testing.T) {
 			old.lock("a") // As the error advises.
 			a = c.nodes[1].submit(byName(old.prewrite("z")))
 		}
-		c.run(200 * time.Millisecond)
+		c.run(cmp.Or(slower[then], 3*TickInterval))
 		if !a.done || a.err != nil || granted(a.reply) != (then == "the same name" || then == "nothing") {
 			t.Errorf("after %s it got %+v", then, a)
 		}

@@ -27,6 +27,7 @@ type registry struct {
 
 	dirty        set  // Raft has news.
 	replicating  set  // A leader whose followers do not have everything.
+	unshared     set  // A leader that may have a commit which some voter lacks, even one that is being sent nothing.
 	leaderless   set  // Knows of no leader that serves.
 	catchingUp   set  // Has not caught up since the store began.
 	merging      set  // Is the left of a merge.
@@ -38,7 +39,7 @@ func newRegistry(newSet func() set) *registry {
 	return &registry{
 		byID:  map[uint64]*replica{},
 		byKey: btree.NewG(16, func(a, b *replica) bool { return bytes.Compare(a.desc.Start, b.desc.Start) < 0 }),
-		dirty: newSet(), replicating: newSet(), leaderless: newSet(), catchingUp: newSet(), merging: newSet(), awaitingCopy: newSet(),
+		dirty: newSet(), replicating: newSet(), unshared: newSet(), leaderless: newSet(), catchingUp: newSet(), merging: newSet(), awaitingCopy: newSet(),
 	}
 }
 

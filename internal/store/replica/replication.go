@@ -211,6 +211,9 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 			f.stalledAt, stalled = 0, append(stalled, id)
 		}
 	})
+	if shared < r.log.Last() {
+		rep.replicas.unshared.add(r)
+	}
 	r.shared = max(r.shared, min(shared, r.applied))
 	rep.replicas.truncate(r, min(r.shared, r.applied))
 	settled := r.shared >= l.lastAdminIndex && l.transferUntil == 0 && !r.desc.Joint() && r.merge == nil && !r.frozen

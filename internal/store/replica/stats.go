@@ -69,7 +69,7 @@ func (mon *monitor) stats() Stats {
 	s.Locks, s.OldTransactions, s.Queued, s.HotKey = mon.quota.Held, mon.pusher.Old(), mon.scheduler.queue.Waiting(), mon.scheduler.hotKeys.Hottest()
 	s.Leaderless, s.Recording = mon.listLeaderless(), mon.rejoin.Recording()
 	s.Parts = mon.scheduler.parts.Stats()
-	waiting, reliedOn := mon.countWaiting(), mon.reliedOn()
+	waiting, reliedOn, needed := mon.countWaiting(), mon.reliedOn(), mon.needed()
 	for _, r := range mon.replicas.catchingUp.members {
 		if r.desc != nil && r.voter() {
 			s.CatchingUp++
@@ -79,6 +79,7 @@ func (mon *monitor) stats() Stats {
 		if p.Active {
 			s.Peers = append(s.Peers, &pb.PeerStats{
 				StoreId: p.Store, Suspected: p.Suspected, Slow: p.Slow(), WaitingReplicas: waiting[p.Store], Independent: !reliedOn[p.Store],
+				Needed: needed[p.Store],
 			})
 		}
 	}
@@ -126,6 +127,26 @@ func (mon *monitor) reliedOn() map[uint64]bool {
 			stores[pb.StoreOf(id)] = true
 		}
 		return !r.rejoin.CaughtUp
+	})
+	return stores
+}
+
+// needed returns the stores without which some range that is led here has no quorum with all that was committed at the last call.
+func (mon *monitor) needed() map[uint64]bool {
+	stores := map[uint64]bool{}
+	mon.replicas.unshared.keep(func(r *replica) (again bool) {
+		l := r.leader
+		if l == nil {
+			return false
+		}
+		has := func(voter uint64) bool { return voter == r.id || l.follower(voter).match >= l.owed }
+		for _, id := range r.desc.Voters {
+			if id != r.id && !r.desc.HasQuorum(func(voter uint64) bool { return voter != id && has(voter) }) {
+				stores[pb.StoreOf(id)], again = true, true
+			}
+		}
+		again, l.owed = again || l.owed < r.log.Last(), r.commit
+		return again
 	})
 	return stores
 }

@@ -11,7 +11,7 @@ import (
 
 // A client that is told of a lock asks its primary, and gives its caller any error that it hears there.
 func TestAReaderThatIsToldOfALockLearnsItsOutcome(t *testing.T) {
-	if knownbug.Expected(t, "A request that meets a lock which is about as old as the horizon, or older, can fail", "outcome is no longer known") {
+	if knownbug.Expected(t, "A stock TiKV client can fail at a lock which is about as old as the horizon, or older", "outcome is no longer known") {
 		return
 	}
 	const start, horizon, now = 1000 << timestamp.LogicalBits, 2000 << timestamp.LogicalBits, 3000 << timestamp.LogicalBits

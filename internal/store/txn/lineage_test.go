@@ -67,3 +67,29 @@ func TestAnIDIsToldItsOwnCommitOrWhatIsInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnInheritedCommitOfAnIDGivesWayToTheNext(t *testing.T) {
+	const backup, restored, now = 20, 30, 40
+	key := []byte("id")
+	lineage := timeline.Lineage{}.Descend(&pb.Ancestor{BackupTs: backup}, 2).Forget(&pb.Forgotten{OutcomesUntil: restored}, restored)
+	for _, c := range []struct {
+		commits     []timestamp.TS
+		start, want uint64
+	}{
+		{[]timestamp.TS{10, 23, 25}, sequence.ProbeStart, 25},
+		{[]timestamp.TS{10, 33, 35}, sequence.ProbeStart, 33},
+		{[]timestamp.TS{10, 25}, sequence.ProbeFirst, 10},
+	} {
+		l := newLeader(t)
+		l.Fence, l.Confirmed, l.Horizon, l.First = now, now, backup, restored
+		for _, ts := range c.commits {
+			l.run(LoadTouches([]change.Change{{Key: key, TS: ts}}, backup))
+		}
+		out, _ := l.run(Prewrite(&kvrpcpb.PrewriteRequest{
+			StartVersion: c.start, MinCommitTs: c.start + 1, PrimaryLock: key, Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_CheckNotExists, Key: key}},
+		}).Under(lineage))
+		if answer := out.Reply.(*kvrpcpb.PrewriteResponse).Errors[0]; answer.Conflict.GetConflictCommitTs() != c.want {
+			t.Errorf("with commits at %v, probe %d got %v, want %d", c.commits, c.start, answer, c.want)
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+)
+
+// Requests for a range without a leader stand aside, or they would fill the rooms that others need. What the node
+// knows of leaders decides only where a request waits, so it may be wrong. See journal/bugs/a-dead-range-fills-the-gateway.md.
+
+const (
+	// A request looks at its ranges again after waitingRecheck while it waits for them, and after runningRecheck once it runs.
+	waitingRecheck, runningRecheck = 100 * time.Millisecond, 500 * time.Millisecond
+	// failoverTime is more than a range with a quorum needs to replace its leader.
+	failoverTime = 5 * time.Second
+)
+
+// Leaderless reports whether the range of a key seems to have no leader, and since when.
+type Leaderless func(key []byte) (since time.Time, is bool)
+
+// A place is one request's share of a room.
+type place struct {
+	g    *Gateway
+	size int64
+	// paidAhead says that all of the body counts in aheadRoom, so that the request may wait in no other.
+	paidAhead bool
+
+	mu    sync.Mutex          // Guards the rest.
+	room  *semaphore.Weighted // It is nil while the request is in none.
+	watch *time.Timer
+}
+
+// enter waits for a room, and then leaves the one before.
+func (p *place) enter(ctx context.Context, room *semaphore.Weighted) error {
+	if room.Acquire(ctx, p.size) != nil {
+		return httpapi.Unavailable("this node has too many transactions under way; try again")
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.exchangeLocked(room)
+	return nil
+}
+
+func (p *place) leave() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.exchangeLocked(nil); p.watch != nil {
+		p.watch.Stop()
+	}
+}
+
+func (p *place) exchangeLocked(acquired *semaphore.Weighted) {
+	if p.room != nil {
+		p.room.Release(p.size)
+	}
+	p.room = acquired
+}
+
+// settle returns once the request is in the right room for its keys. Call it once, before anything is sent to the stores.
+func (p *place) settle(ctx context.Context, keys ...[]byte) error {
+	usual := p.room
+	for since, is := p.g.anyLeaderless(keys); is; since, is = p.g.anyLeaderless(keys) {
+		if p.paidAhead {
+			p.leave()
+		}
+		if p.room != nil && time.Since(since) > failoverTime {
+			return p.tryOrRefuse()
+		}
+		turn, cancel := context.WithTimeout(ctx, waitingRecheck)
+		err := p.enter(turn, p.g.trialRoom)
+		if cancel(); err == nil {
+			return nil
+		} else if ctx.Err() != nil {
+			return noLeader()
+		}
+	}
+	if p.room == nil {
+		if err := p.enter(ctx, usual); err != nil {
+			return err
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.watch = time.AfterFunc(runningRecheck, func() { p.standAside(keys) })
+	return nil
+}
+
+func noLeader() error {
+	return httpapi.Unavailable("a range of this request has no leader, and too many others wait for such ranges; nothing was written, so try again")
+}
+
+func (p *place) tryOrRefuse() error {
+	if !p.g.trialRoom.TryAcquire(p.size) {
+		return noLeader()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.exchangeLocked(p.g.trialRoom)
+	return nil
+}
+
+// standAside moves a request that is running, if a range of it has lost its leader meanwhile.
+func (p *place) standAside(keys [][]byte) {
+	_, stranded := p.g.anyLeaderless(keys)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.room == nil: // It has ended.
+	case stranded && p.g.strandedRoom.TryAcquire(p.size):
+		p.exchangeLocked(p.g.strandedRoom)
+	default:
+		p.watch.Reset(runningRecheck)
+	}
+}
+
+func (g *Gateway) anyLeaderless(keys [][]byte) (since time.Time, is bool) {
+	for _, key := range keys {
+		if since, is = g.leaderless(key); is {
+			break
+		}
+	}
+	return since, is
+}
