@@ -80,14 +80,14 @@ func TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice(t *testing.T) {
 	k, l := outside.StartKafka(t), startLab(t)
 	file := filepath.Join(t.TempDir(), "tables.yaml")
 	must(t, os.WriteFile(file, []byte(block(t, "tables.md", "yaml")), 0o600))
-	step := func(partitions string, writes map[string]string) {
+	step := func(partitions string, writes map[string]string, flags ...string) {
 		for key, amount := range writes {
 			writes[key] = `{"carrier":"east","total":{"amount":` + amount + `}}`
 		}
 		must(t, l.commit(t.Context(), writes))
 		for partition := range strings.FieldsSeq(partitions) {
-			l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "connect", "--tables", file, "--dead-letter",
-				"--partition", partition, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, 0, "")
+			l.rangefeed(t, append([]string{"sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "connect", "--tables", file, "--dead-letter",
+				"--partition", partition, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()}, flags...)...).expectExit(t, 0, "")
 		}
 	}
 	step("0/2", map[string]string{"invoice/1": "100", "invoice/2": "20", "invoice/3": "3", "invoice/4": "0.4"})
@@ -99,7 +99,7 @@ func TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice(t *testing.T) {
 
 	// Flink would round this to the type that the job declares.
 	must(t, os.WriteFile(file, []byte(strings.Replace(block(t, "tables.md", "yaml"), "decimal(12,2)", "decimal(13,3)", 1)), 0o600))
-	step("0/2 1/2", map[string]string{"invoice/5": "5000.005"})
+	step("0/2 1/2", map[string]string{"invoice/5": "5000.005"}, "--reader-scale=invoices.amount=3")
 	sameLines(t, flinkTotals(t, k.Addr), "[east, null]")
 }
 

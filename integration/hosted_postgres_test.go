@@ -131,6 +131,7 @@ func TestHostedPostgres(t *testing.T) {
 		}
 		renew()
 		conn = p.connect(t)
+		sink(t, "renewed", "", "--prefix", "renewed/", "--until", l.now(t).String()).expectExit(t, 0, "") // A new sink acknowledges before it stores anything.
 		s := sink(t, "renewed", "?sslmode=verify-full&sslrootcert="+trusted, "--prefix", "renewed/")
 		l.waitForAck(t, "renewed", l.now(t).Add(time.Second), s)
 		must(t, os.Truncate(trusted, 100)) // As a file is while it is being written.

@@ -111,6 +111,8 @@ func laggingReplica(t *testing.T, o openSearchSystem) {
 	must(t, takeOver(t, o.table(t, proxy.URL, `lagging: {prefix: ""}`), "first").apply(10, put(10, "a", `{"n":1}`)))
 	h := takeOver(t, o.table(t, proxy.URL, `lagging: {prefix: "", columns: {n: bigint}}`), "second")
 	must(t, h.Writer.(sink.Backfiller).Backfill(t.Context(), nil, func() error { return h.apply(10) }))
+	h.progress.Columns = tables.Definitions{"lagging.n": "bigint from value.n"}
+	must(t, h.apply(10))
 	sameRows(t, o.cells(t, "lagging", "n"), map[string]string{"a": "1"})
 }
 

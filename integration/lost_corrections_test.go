@@ -177,7 +177,7 @@ func TestSinkStopsIfARestoreLosesOnlyAMoment(t *testing.T) {
 			}
 		}}
 		_ = sink.Run(ctx, t.lab.feed, openedDestination{killed, sync.OnceFunc(func() { t.lose(rows) })}, t.cfg)
-		sameRows(t, o.read(t, "snapshot").rows, rows)
+		sameRows(t, o.read(t, "snapshot-storage-loading").rows, rows)
 		t.stopsAfterARestore(t.index())
 	})
 

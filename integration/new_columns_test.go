@@ -4,6 +4,7 @@ package integration
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -52,8 +53,8 @@ func TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll(test *testing.T)
 	}
 	both()
 	end := t.endPeriod()
-	for began := (time.Time{}); end.Sub(began) != time.Second; { // A slow write may be in any of several periods.
-		t.write(1, invoiceOf("100"))
+	for began, amount := (time.Time{}), 100; end.Sub(began) != time.Second; amount += 100 { // A slow write may be in any of several periods.
+		t.write(1, invoiceOf(strconv.Itoa(amount)))
 		began, end = end, t.endPeriod()
 	}
 	both()

@@ -16,7 +16,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -87,19 +86,45 @@ func TestRestoredDatabaseDoesNotBillADiscardedVersion(test *testing.T) {
 
 func TestAnotherOrderDoesNotMakeUpForADiscardThatIsLeftOut(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "After a restore of PostgreSQL, a discard that you leave out can still change a closed bill", "the orders repeat 1 too few") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "surplus")
 	t.begin()
 	restored := t.dumpInto("restored")
 	t.write(1, invoiceOf("9999.505"))
+	end := t.endPeriod()
 	t.write(1, invoiceOf("1"))
 	t.write(1, invoiceOf("100"))
 	t.sync(0, "discarding", "--discard", t.invoice(1))
 	t.widen()
-	restored.sync(1, "the orders repeat 1 too few", "--discard", t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_invoices_changes WHERE amount = 1`),
-		"--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	right := "--discard=" + t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_discards`)
+	other := "--discard=" + t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_invoices_changes WHERE amount = 1`)
+	repeated := "--discards-repeated=" + t.answer(`SELECT progress->>'discarded' FROM @_progress`)
+	restored.sync(1, "the orders name other versions", other, repeated)
+
+	must(t, t.lab.feed.DeleteConsumer(t.Context(), t.sink))
+	restored.sync(1, "from before a discard that its sink had stored")
+	restored.sync(1, "the orders repeat 1 too few", repeated)
+	restored.sync(1, "the orders name other versions", other, repeated)
+	restored.sync(0, "discarding", right, other, repeated)
+	restored.expectAnswer("100", stateTotal, end)
+}
+
+func TestTheDiscardsOfAnEarlierReleaseAreNotLeftOutEither(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "uncounted")
+	t.begin()
+	restored := t.dumpInto("restored")
+	var orders []string
+	for range 2 {
+		t.exec(t, t.named(`UPDATE @_progress SET progress = progress - 'given_up' - 'given_up_digest'`)) // That release stored neither.
+		t.write(1, invoiceOf("9999.505"))
+		t.write(1, invoiceOf("100"))
+		t.sync(0, "discarding", "--discard", t.invoice(1))
+		orders = append(orders, "--discard="+t.invoice(1)+"@"+t.answer(`SELECT max(ts) FROM @_discards`))
+	}
+	orders = append(orders, "--discards-repeated="+t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	t.widen()
+	restored.sync(1, "the orders repeat 1 too few", orders[1:]...)
+	restored.sync(0, "discarding", orders...)
 }
 
 func TestNoDiscardIsLeftOutUnnoticedAfterARestore(test *testing.T) {

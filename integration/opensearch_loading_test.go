@@ -14,11 +14,6 @@ import (
 
 // These are about answers that would leave out some rows. Those that take a system are stories of TestOpenSearch.
 
-// evenIfLoading returns the path of a call that goes through whichever alias an index has.
-func evenIfLoading(alias, call string) string {
-	return fmt.Sprintf("/%s,%[1]s-storage-loading/%s?ignore_unavailable=true&allow_no_indices=false", alias, call)
-}
-
 func answersOnlyWhenLoaded(t *testing.T, o openSearchSystem) {
 	commit := func(partition uint32, loads ...sink.Load) {
 		d := o.table(t, o.URL, `gradual: {prefix: ""}`)
@@ -53,13 +48,41 @@ func longKeyword(t *testing.T, o openSearchSystem) {
 
 func TestOpenSearchCountsEveryRowOfAColumn(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A search of an OpenSearch column can miss rows", "finds 0 documents in missed") {
+	if knownbug.Expected(t, "A search of an OpenSearch column can miss rows", "finds [01] documents in missed") {
 		return
 	}
 	o := startOpenSearch(t)
-	const file = `missed: {prefix: "", columns: {url: text, at: timestamp%s}}`
-	h := takeOver(t, o.table(t, o.URL, fmt.Sprintf(file, "")), "first")
-	must(t, h.apply(10, put(10, "a", `{"n":1,"at":"2027-01-01T04:00:00.0009Z","url":"`+strings.Repeat("x", 11_000)+`"}`)))
-	takeOver(t, o.table(t, o.URL, fmt.Sprintf(file, ", n: bigint")), "second")
-	o.expectCounts(t, "missed", map[string]int{"n:1": 1, "url.keyword:x*": 1, `at:{"2027-01-01T04:00:00.0001Z" TO *}`: 1})
+	const file = `%s: {prefix: "", columns: {url: text, at: timestamp, to: json%s}}`
+	for _, name := range []string{"missed", o.createAsBefore(t, "missed_old")} {
+		h := takeOver(t, o.table(t, o.URL, fmt.Sprintf(file, name, "")), "first")
+		must(t, h.apply(10, put(10, "a", `{"n":1,"to":{"city":"Fresno"},"at":"2027-01-01T04:00:00.0009Z","url":"`+strings.Repeat("x", 11_000)+`"}`)))
+	}
+	o.expectCounts(t, "missed", map[string]int{"url.keyword:x*": 1, `at:{"2027-01-01T04:00:00.0001Z" TO *}`: 1})
+	takeOver(t, o.table(t, o.URL, fmt.Sprintf(file, "missed_old", ", n: bigint")), "second")
+	o.expectCounts(t, "missed_old", map[string]int{"n:1": 1, "to.city:Fresno": 1, `to.c\*:Fresno`: 1})
+
+	f := filling{t, o, "missed_late"}
+	f.load(0)
+	f.load(1)
+	search := f.pointInTime()
+	first := f.open(0, addedColumns)
+	must(t, o.call("PUT", "/missed_late-storage/_alias/missed_own", nil, nil))
+	o.expectCounts(t, "missed_own", map[string]int{"miles:1": 2})
+	o.expectCounts(t, "missed_late-storage", map[string]int{"miles:1": 2})
+	var fetched struct {
+		Hits struct {
+			Hits []struct{ Fields map[string]any }
+		}
+	}
+	if o.call("GET", "/missed_late/_search?docvalue_fields=miles", nil, &fetched) == nil {
+		for _, hit := range fetched.Hits.Hits {
+			if hit.Fields["miles"] == nil {
+				t.Error("asking for the new column finds 1 documents in missed_late without it")
+			}
+		}
+	}
+	must(t, first.apply(10), f.open(1, addedColumns).apply(10))
+	if hits, err := search("miles:1"); err == nil && hits != 2 {
+		t.Errorf("a point in time from before the fill finds %d documents in missed_late", hits)
+	}
 }

@@ -74,9 +74,9 @@ func (o openSearchSystem) call(method, path string, body []byte, out any) error 
 }
 
 func (o openSearchSystem) read(t testing.TB, name string) contents {
-	must(t, o.call("POST", evenIfLoading(name, "_refresh"), nil, nil))
+	must(t, o.call("POST", "/"+name+"/_refresh", nil, nil))
 	rows := map[string]string{}
-	path, body := evenIfLoading(name, "_search")+"&scroll=1m", []byte(`{"size":10000,"sort":["_doc"]}`)
+	path, body := "/"+name+"/_search?scroll=1m", []byte(`{"size":10000,"sort":["_doc"]}`)
 	for {
 		var page struct {
 			Scroll string `json:"_scroll_id"`
@@ -309,6 +309,14 @@ func TestOpenSearch(t *testing.T) {
 		"PatternAmongAThousandNamesMeetsAGuard":             aThousandNames,
 		"TableAnswersOnlyOnceEveryPartitionHasLoadedIt":     answersOnlyWhenLoaded,
 		"KeywordHasALongText":                               longKeyword,
+		"ColumnAnswersOnlyOnceEveryPartitionHasFilledIt":    answersOnlyWhenFilled,
+		"ColumnThatIsGivenUpLeavesNoIndexBehind":            interruptedFilling,
+		"ColumnThatIsAddedAmidALoadMissesNoRow":             fillingAmidALoad,
+		"ReadingThatBeginsAmidAFillOutlastsIt":              readingsAcrossAFilling,
+		"ColumnGivesNoPartOfItsRowsWhileItIsDropped":        answersOnlyWhenDropped,
+		"GuidesAliasOfTwoTablesHasOnlyTheirRows":            guidesOwnAlias,
+		"DropAllowsForTheUsersFieldsAndAliases":             droppingWhatTheUserRefersTo,
+		"FailedChangeOfAliasesLeavesNoIndexBehind":          gateThatGetsNoAlias,
 		"NewlyUnindexedFieldHasNoWords":                     newlyUnindexedFields,
 		"WidestTableLoads":                                  widestTable,
 	} {

@@ -63,12 +63,14 @@ func TestPythonJobOnAQuietPrefixAcknowledgesWhereItEnds(t *testing.T) {
 	python("-c", `
 import sys, rangefeed
 client = rangefeed.Client(sys.argv[1])
+acknowledged = []
 for as_time in False, True, False:
     until = client.now() + (200 << 18)
     with client.read(prefix="refund/", consumer="refunds", until=rangefeed.time_of(until) if as_time else until) as feed:
         for checkpoint in feed.checkpoints():
             feed.ack()
-    print(client.consumer("refunds").ts == checkpoint.ts, end=" ")
+    acknowledged.append(client.consumer("refunds").ts == checkpoint.ts)
+print(*acknowledged)
 `, l.CaptureAddrs()[0]).expectExit(t, 0, "True True True")
 }
 

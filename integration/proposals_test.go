@@ -3,15 +3,31 @@
 package integration
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
+
+// propose saves a proposal as a shell's ">" would, and so without the warnings of a slow cluster.
+func (l *lab) propose(t testing.TB, file string, flags ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, clustertest.Binary(t), append([]string{"tables", "propose", "--capture", l.CaptureAddrs()[0]}, flags...)...)
+	cmd.Stderr = t.Output()
+	proposal, err := cmd.Output()
+	must(t, err, os.WriteFile(file, proposal, 0o600))
+	return string(proposal)
+}
 
 func TestProposalOfTooManyTablesIsAFailure(t *testing.T) {
 	t.Parallel()
@@ -43,9 +59,9 @@ func TestEveryDestinationLoadsAProposalForAwkwardNames(t *testing.T) {
 	run := func(t *testing.T, args ...string) *process {
 		return l.rangefeed(t, append(args, "--capture", l.CaptureAddrs()[0])...)
 	}
-	proposal := run(t, "tables", "propose")
-	proposal.expectExit(t, 0, "the_xmin: bigint from value.xmin")
-	must(t, os.WriteFile(file, []byte(proposal.output()), 0o600))
+	if proposal := l.propose(t, file); !strings.Contains(proposal, "the_xmin: bigint from value.xmin") {
+		t.Fatalf("the proposal does not rename xmin:\n%s", proposal)
+	}
 
 	byHand := filepath.Join(t.TempDir(), "by-hand.yaml")
 	must(t, os.WriteFile(byHand, []byte("tables: {boxes: {prefix: box/, columns: {xmin: bigint}}}"), 0o600))

@@ -9,9 +9,11 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/rawtxn"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -57,7 +59,14 @@ func TestOtherSinksFinishAFirstLoadAfterARecoveryOfRanges(t *testing.T) {
 	key := func(i int) string { return fmt.Sprintf("load/%08d", rows-i) }
 	must(t, l.commit(t.Context(), numbered("load/", 0, rows, 16_000))) // A load that begins late lets changes pass after its first swath.
 	from, lost := l.now(t), document(1, 60)
-	l.scan(t, "load/", from) // That leaves no lock for the recovery to meet.
+	l.scan(t, "load/", from) // A recovery may leave an unfinished transaction in part, so it must meet only the locks of the next.
+	open := uint64(l.now(t))
+	if refusal, err := rawtxn.Stock(l.db).Prewrite(t.Context(), &kvrpcpb.PrewriteRequest{
+		Mutations:   []*kvrpcpb.Mutation{{Key: []byte(key(rows)), Value: []byte(lost)}, {Key: []byte(key(5)), Value: []byte(lost)}, {Key: []byte(key(0)), Value: []byte(lost)}},
+		PrimaryLock: []byte(key(rows)), StartVersion: open, MinCommitTs: open + 1, LockTtl: 20_000,
+	}); err != nil || refusal != nil {
+		t.Fatal(refusal, err)
+	}
 	loss := l.loseCommits(t, func() {
 		must(t, l.commit(t.Context(), map[string]string{key(1): lost, key(2): lost, key(3): "", key(4): ""}))
 		changed := l.now(t)

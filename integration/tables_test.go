@@ -93,7 +93,7 @@ func (o openSearchSystem) cells(t testing.TB, table, column string) map[string]s
 	}
 	// The query finds a field only if it is indexed.
 	query := fmt.Appendf(nil, `{"size":10000,"query":{"exists":{"field":%q}}}`, column)
-	must(t, o.call("POST", evenIfLoading(table, "_refresh"), nil, nil), o.call("POST", evenIfLoading(table, "_search"), query, &page))
+	must(t, o.call("POST", "/"+table+"/_refresh", nil, nil), o.call("POST", "/"+table+"/_search", query, &page))
 	found := map[string]string{}
 	for _, hit := range page.Hits.Hits {
 		found[hit.ID] = strings.Trim(string(hit.Source[column]), `"`)
@@ -417,13 +417,11 @@ func proposedFileFits(t *mirrorTrial) {
 	t.invoices = "proposed_invoice"
 	t.write(17, `{"name":"é\\","n":9007199254740993,"ratio":0.123456789,"total":{"amount":-1234567890123456789012.5},`+
 		`"paid":true,"due":"2027-01-01T04:00:00.123456+01:00","day":"1969-12-31"}`)
-	run := func(code int, saying string, args ...string) string {
-		p := t.lab.rangefeed(t, append(args, "--capture", t.lab.CaptureAddrs()[0])...)
-		p.expectExit(t, code, saying)
-		return p.output()
+	run := func(code int, saying string, args ...string) {
+		t.lab.rangefeed(t, append(args, "--capture", t.lab.CaptureAddrs()[0])...).expectExit(t, code, saying)
 	}
 	run(0, "pattern: proposed/{part_1}/{id}\n", "tables", "propose")
-	must(t, os.WriteFile(t.file, []byte(run(0, "", "tables", "propose", "--prefix", "proposed/invoice/")), 0o600))
+	t.lab.propose(t, t.file, "--prefix", "proposed/invoice/")
 	run(0, "1 of 1 rows fit", "tables", "check", t.file)
 	t.sync(0, "")
 	want := map[string]string{

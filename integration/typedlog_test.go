@@ -269,7 +269,11 @@ func misfitInALog(t *typedTrial) {
 	sameLines(t.T, t.system.deadLetters(t, t.name, "invoices"), bad)
 
 	t.declare(`amount: "decimal(10,3)"`)
-	t.start("--until", until.String()).expectExit(t, 0, "")
+	widen := []string{"--until", until.String()}
+	if k, ok := t.system.(kafkaSystem); ok && k.debezium {
+		widen = append(widen, "--reader-scale=invoices.amount=3")
+	}
+	t.start(widen...).expectExit(t, 0, "")
 	sameLines(t.T, t.system.deadLetters(t, t.name, "invoices"))
 	t.declare(`amount: "decimal(9,2)"`)
 	t.start("--until", until.String(), "--dead-letter").expectExit(t, 1, "could change answers")

@@ -183,7 +183,8 @@ func (t topicTrial) stopAmidTheFirstLoad() {
 func firstCheckpointHasEveryColumn(t topicTrial) {
 	t.stopAmidTheFirstLoad()
 	t.declare(`amount: "decimal(20,1)", n: bigint`)
-	t.sync(0, "again=true")
+	t.sync(1, "--reader-scale invoices.amount=1")
+	t.sync(0, "again=true", "--reader-scale", "invoices.amount=1")
 	var marks []mark
 	t.consume(t, t.topic+".checkpoints", func(r *kgo.Record) { marks = append(marks, payload[event](t, r.Value).Marks...) })
 	filled := map[string]bool{}
@@ -205,7 +206,8 @@ func correctionTakesANewTopic(t topicTrial) {
 	}
 	t.declare("amount: double")
 	t.deleteTopics(t, t.topic, t.topic+".checkpoints")
-	t.sync(0, "", "--resend", "invoices")
+	t.sync(1, "--reader-type invoices.amount=double", "--resend", "invoices")
+	t.sync(0, "", "--resend", "invoices", "--reader-type", "invoices.amount=double")
 	sameRows(t, t.column(t, t.name, "invoices", "amount"), map[string]string{"corrected/invoice/9": "1.5"})
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
@@ -47,8 +48,9 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		run(t, "halves", narrow, "--partition=1/2").exits(1, "amount")
 		run(t, "halves", wide, "--partition=1/2").exits(1, "Avro cannot read")
 		run(t, "halves", narrow, "--partition=0/2").exits(0, "")
-		deleteAvroTopics(t, k, "halves")
-		run(t, "halves", wide, "--partition=1/2", "--resend=halves").exits(0, "")
+		deleteTopics(t, k, "halves")
+		run(t, "halves", wide, "--partition=1/2", "--resend=halves").exits(1, "--reader-scale halves.amount=3")
+		run(t, "halves", wide, "--partition=1/2", "--resend=halves", "--reader-scale=halves.amount=3").exits(0, "")
 		run(t, "halves", wide, "--partition=0/2", "--resend=halves").exits(0, "")
 	})
 	t.Run("a column is corrected again and again before its first record", func(t *testing.T) {
@@ -69,7 +71,7 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		}
 		for i, columns := range []string{"amount: bigint", "n: bigint"} {
 			load(fmt.Sprint("dues", i), columns).exits(0, "")
-			deleteAvroTopics(t, k, "dues")
+			deleteTopics(t, k, "dues")
 		}
 		if said := load("dues", "amount: boolean").exits(1, "DELETE /subjects/dues-value ").output(); strings.Contains(said, "copying") {
 			t.Errorf("the sink had taken over:\n%s", said)
@@ -83,13 +85,13 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		}
 		l.commit(t, "fees/1", `{"amount":12}`)
 		load("first", "bigint").exits(0, "")
-		deleteAvroTopics(t, k, "fees")
+		deleteTopics(t, k, "fees")
 		load("second", narrow).exits(1, "DELETE /subjects/fees-value ")
 		remove(t, "/subjects/fees-value")
 		load("second", narrow).exits(0, "")
-		deleteAvroTopics(t, k, "fees")
+		deleteTopics(t, k, "fees")
 		load("third", wide).exits(0, "")
-		deleteAvroTopics(t, k, "fees")
+		deleteTopics(t, k, "fees")
 		load("fourth", narrow).exits(1, "DELETE /subjects/fees-value/versions/2 ")
 		remove(t, "/subjects/fees-value/versions/2")
 		load("fourth", narrow).exits(0, "")
@@ -99,6 +101,16 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		if subjects := get(t, registry+"/subjects"); !strings.Contains(subjects, "tolls-value") {
 			t.Errorf("the registry has %s", subjects)
 		}
+	})
+	t.Run("an earlier schema is lost", func(t *testing.T) {
+		for _, amount := range []string{narrow, "decimal(13,2)"} {
+			l.commit(t, "rents/1", `{"amount":100}`)
+			run(t, "rents", amount).exits(0, "")
+		}
+		remove(t, "/subjects/rents-value/versions/1")
+		run(t, "rents", "decimal(13,2)").exits(1, "lost or replaced")
+		deleteTopics(t, k, "rents")
+		run(t, "rents", "decimal(13,2)", "--resend=rents").exits(0, "")
 	})
 	t.Run("the registry is lost", func(t *testing.T) {
 		l.commit(t, "bills/1", `{"amount":100}`)
@@ -116,7 +128,7 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 			t.Fatalf("the id was not given out again: %s", other)
 		}
 		run(t, "bills", narrow).exits(1, "lost or replaced")
-		deleteAvroTopics(t, k, "bills")
+		deleteTopics(t, k, "bills")
 		run(t, "bills", narrow, "--resend=bills").exits(0, "")
 		run(t, "bills", narrow).exits(0, "")
 	})
@@ -138,7 +150,7 @@ func TestAnAvroTypeCanBeCorrectedBeforeItsFirstRecord(t *testing.T) {
 	}
 }
 
-func deleteAvroTopics(t *testing.T, k *outside.Kafka, topic string) {
+func deleteTopics(t *testing.T, k *outside.Kafka, topic string) {
 	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
 	must(t, err)
 	defer c.Close()
@@ -195,6 +207,13 @@ func TestKafkasColumnsAreWidenedBeforeTheirFirstRecordAndDroppedOnce(t *testing.
 	run("widened", "n: bigint", avro...).exits(0, "")
 	run("widened", "n: bigint, miles: bigint", avro...).exits(1, "widen")
 	run("widened", `n: bigint, miles: "decimal(21,2)"`, avro...).exits(0, "")
+	run("widened", "n: bigint", append(avro, "--drop=widened.miles")...).exits(0, "")
+	resent := consume(t, k, "widened")
+	if schema := get(t, fmt.Sprint(registry, "/schemas/ids/", resent[len(resent)-1].Value[4])); !strings.Contains(schema, "key_bytes") {
+		t.Errorf("the last record has the schema %s", schema)
+	} else if !strings.Contains(schema, "miles") {
+		knownbug.Excuse(t, "A table that a connector fills from an Avro topic can keep a dropped column's old values", "the schema lacks the column, so an upsert would not make it null")
+	}
 
 	halves := []string{"--partition=0/2", "--partition=1/2"}
 	for _, half := range halves {

@@ -220,4 +220,8 @@ func TestALedgerWaitsForACorrectionThatARecoveryHasLost(t *testing.T) {
 	if sum != 4020 {
 		t.Errorf("the last closed period ends with %d", sum)
 	}
+
+	_, err := connect(t, pg).Exec(t.Context(), `UPDATE postgres_progress SET progress = progress - 'lost_ranges' - 'outlived' - 'requires'`) // An earlier release stored none.
+	must(t, err)
+	l.start(t, append(args, "--resend=bills", "--until=0")...).exits(1, "has accepted a loss of ranges")
 }

@@ -68,6 +68,7 @@ func TestAStandbyDoesNotChangeTheRulesOfTheCopyThatItRelieves(t *testing.T) {
 	standby = l.start(t, args("value.phone", "--standby")...)
 	standby.says("another copy is alive")
 	must(t, running.Process.Signal(os.Interrupt))
+	running.exits(0, "")
 	standby.exits(1, "without --standby")
 	l.catchUp(t, args("value.phone")...).exits(0, "")
 }

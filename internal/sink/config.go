@@ -132,6 +132,7 @@ type job struct {
 	needs    Needs
 	schema   Schema // That of needs, with what cfg drops and the rules that it corrects.
 	settings string // As in Progress.
+	patience patience
 }
 
 func newJob(cfg Config, needs Needs) *job {

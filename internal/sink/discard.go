@@ -50,7 +50,10 @@ func (d *discards) logAgain(ctx context.Context, w Writer, p Progress) (_ Progre
 // First says that this instance has not owned the progress before.
 func (d *discards) resume(ctx context.Context, w Writer, p Progress, first bool) (_ Progress, err error) {
 	kept := p.Discarded
-	if first || d.forgotSome {
+	if first {
+		p, err = withEarlierDiscards(ctx, w, p)
+	}
+	if err == nil && (first || d.forgotSome) {
 		p.Discarded, err = d.checkDiscardsKept(ctx, w, p)
 	}
 	if err == nil && first && d.cfg.DiscardsRepeated != nil {
@@ -60,7 +63,7 @@ func (d *discards) resume(ctx context.Context, w Writer, p Progress, first bool)
 		p, err = d.checkStillOrdered(p)
 	}
 	if err == nil && first && p.Discarded != kept {
-		p, err = d.countRepeats(ctx, w, p)
+		p, err = d.checkRepeats(ctx, w, p, kept)
 	}
 	return p, err
 }
@@ -257,7 +260,7 @@ func ReportDiscards(ctx context.Context, feed Feed, cfg Config, partition uint32
 	}
 	cfg.Keys.Partition.Index = partition
 	question := questionOf(cfg.Consumer(), p)
-	question.Discarded, question.GivenUp = &p.Discarded, &p.GivenUp
+	question.Discarded, question.GivenUp, question.Discards = &p.Discarded, &p.GivenUp, p.discards()
 	_ = feed.ReportSink(ctx, question) // The client rides out all but a refusal, and that is for the partition itself to act on.
 	return ctx.Err()
 }

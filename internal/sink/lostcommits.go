@@ -42,8 +42,8 @@ func (g *lossGuard) announce(ctx context.Context, length uint64, numbered *clien
 	if !g.owner.claimed {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
-	defer cancel()
+	ctx, end := g.patience.begin(ctx)
+	defer end()
 	g.announcedLength = length
 	g.reporter.noteLength(measure(length, false))
 	report := g.reporter.next()

@@ -22,8 +22,23 @@ type RangeLoss struct {
 	Corrected client.Timestamp `json:"corrected"`
 }
 
-// noteLostRanges records in p that the sink is about to go on across such a loss.
+// withPassedLoss records a loss that lies between p's start and its checkpoint. An earlier release went on across it, and stored no word of that.
+func (p Progress) withPassedLoss(until client.Timestamp) Progress {
+	if until <= p.Start || until > p.Checkpoint || p.LostRanges != nil && p.LostRanges.Until >= until {
+		return p
+	}
+	p.LostRanges, p.Letters = &RangeLoss{Until: until, Checkpoint: until, Corrected: p.Checkpoint}, withFoldsStranded(p.Letters)
+	p.Outlived = slices.DeleteFunc(slices.Sorted(maps.Keys(p.Since)), func(table string) bool { return !p.hasRows(table) || p.Since[table] >= until })
+	return p
+}
+
+// noteLostRanges records in p that the sink has gone on across such a loss, or is about to.
 func (r *runner) noteLostRanges(ctx context.Context, w Writer, p Progress) (Progress, error) {
+	recovered, err := r.source.Recovered(ctx)
+	if err != nil {
+		return p, Fatal(err)
+	}
+	p = p.withPassedLoss(recovered)
 	losses, err := r.source.AcceptedLosses(ctx, p.Checkpoint, p.Checkpoint+1, r.cfg.Keys)
 	if err != nil && !isBelowHorizon(err, p.Checkpoint) { // The feed will say so.
 		return p, Fatal(err)

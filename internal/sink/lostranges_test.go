@@ -29,6 +29,13 @@ func (f lossyFeed) AcceptedLosses(_ context.Context, from, until client.Timestam
 	return nil, nil
 }
 
+func (f lossyFeed) Recovered(context.Context) (client.Timestamp, error) {
+	if f.loss.From != 0 {
+		return 0, nil
+	}
+	return f.loss.Until, nil
+}
+
 type recordingMemory struct {
 	*memory
 	ledger, appends bool

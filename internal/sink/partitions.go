@@ -12,10 +12,6 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 )
 
-// clusterTimeout is how long a commit waits for a cluster that may be down. The commit holds the destination's locks
-// meanwhile.
-const clusterTimeout = 10 * time.Second
-
 // A partition may have begun since the last look, and Kafka shows a commit a moment after it has confirmed it. So a
 // missing partition is looked for maxMisses times more, after a pause that grows by missPause.
 const (

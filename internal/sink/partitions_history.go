@@ -17,8 +17,8 @@ func (s *partitions) checkPositions(ctx context.Context, p Progress) (Progress, 
 	if s.cfg.Keys.Partition.Of == 1 {
 		return p, nil
 	}
-	brief, cancel := context.WithTimeout(ctx, clusterTimeout)
-	defer cancel()
+	brief, end := s.patience.begin(ctx)
+	defer end()
 	current, err := s.currentTimeline(brief)
 	if err != nil && brief.Err() == nil {
 		return p, err

@@ -38,8 +38,9 @@ type Progress struct {
 	Formerly string `json:"formerly,omitempty"`
 	// Discarded is when a commit last gave a change up. The cluster keeps it too, and so knows a backup from before.
 	Discarded client.Timestamp `json:"discarded,omitempty"`
-	// GivenUp counts the versions that were given up by then, with those of Repeating. An earlier release has counted none.
-	GivenUp uint64 `json:"given_up,omitempty"`
+	// GivenUp counts the versions that were given up by then, with those of Repeating, and GivenUpDigest says which. An earlier release has recorded neither.
+	GivenUp       uint64 `json:"given_up,omitempty"`
+	GivenUpDigest []byte `json:"given_up_digest,omitempty"`
 	// Repeating has, as KEY@TS, the discards that the destination has lost in a restore, and has yet to make again.
 	Repeating []string `json:"repeating,omitempty"`
 	// Renumbered rises when a destination with Needs.Numbered must begin a new sequence of numbers.

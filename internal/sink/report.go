@@ -112,7 +112,7 @@ func (r *reporter) noteProgress(p Progress, siblings []client.SinkReport) {
 	}
 	r.report.Destination, r.report.DeadLetters = p.Destination, new(uint64(len(p.Letters)))
 	r.report.Formerly, r.report.Started, r.report.Discarded = p.Formerly, p.OwnerStarted, &p.Discarded
-	r.report.GivenUp = &p.GivenUp
+	r.report.GivenUp, r.report.Discards = &p.GivenUp, p.discards()
 	r.report.Siblings, r.report.LoadBegan = siblings, &cmp.Or(p.LoadPlace, &LoadPlace{}).TS
 }
 
@@ -150,7 +150,8 @@ func (r *reporter) isAnothers(ctx context.Context, name string, p Progress) bool
 // askAsOwner fails if the name has become another's, and notes whether this instance has been superseded. If neither, the cluster sets these holds back.
 func (r *reporter) askAsOwner(ctx context.Context, setBack map[string]client.Timestamp) error {
 	question := r.current()
-	question.Process, question.Discarded, question.GivenUp, question.Length, question.Commit, question.SetBack = "", nil, nil, nil, nil, setBack
+	question.Process, question.Length, question.Commit, question.SetBack = "", nil, nil, setBack
+	question.Discarded, question.GivenUp, question.Discards = nil, nil, nil
 	if isNameTaken(r.deliver(ctx, question)) && r.isOf(question.Destination) {
 		return &nameTakenError{name: r.cfg.Name}
 	}

@@ -43,6 +43,8 @@ func historyAt(ts client.Timestamp) string { return fmt.Sprint("history of ", ts
 
 func (*scriptedFeed) Now(context.Context) (client.Timestamp, error) { return first, nil }
 
+func (*scriptedFeed) Recovered(context.Context) (client.Timestamp, error) { return 0, nil }
+
 func (*scriptedFeed) AcceptedLosses(context.Context, client.Timestamp, client.Timestamp, client.Keys) ([]client.Loss, error) {
 	return nil, nil
 }

@@ -22,6 +22,7 @@ type Feed interface {
 	Consumer(ctx context.Context, name string) (client.Consumer, error)
 	Audit(ctx context.Context, from, until client.Timestamp, keys client.Keys) (client.Sum, error)
 	AcceptedLosses(ctx context.Context, from, until client.Timestamp, keys client.Keys) ([]client.Loss, error)
+	Recovered(ctx context.Context) (client.Timestamp, error)
 	ReportSink(ctx context.Context, r client.SinkReport) error
 }
 

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -9,8 +8,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// resumeColumns keeps dropped columns in the envelopes' schemas. A connector's upsert sets only the fields of the schema,
-// so it then makes them null, where it would leave them stale.
+// resumeColumns keeps columns in the envelopes' schemas once they have been dropped, or have left a reloaded table. A connector's
+// upsert sets only the fields of the schema, so it then makes them null, where it would leave them stale. It follows resumeDeleted.
 func (w *writer) resumeColumns(f *debeziumFormat, stored progressRecord) {
 	if !w.cfg.Schemas {
 		return
@@ -21,6 +20,7 @@ func (w *writer) resumeColumns(f *debeziumFormat, stored progressRecord) {
 	maps.DeleteFunc(w.former, func(column, _ string) bool {
 		return w.session.Schema.Columns[column] != "" || !slices.Contains(stored.Dropped, column) && !slices.Contains(w.session.Schema.Dropped, column)
 	})
+	maps.Copy(w.former, w.deleted.Left)
 	for i, t := range f.tables {
 		var nulls []schema
 		for _, column := range slices.Sorted(maps.Keys(w.former)) {
@@ -30,10 +30,5 @@ func (w *writer) resumeColumns(f *debeziumFormat, stored progressRecord) {
 			}
 		}
 		f.tables[i].envelope = envelopeSchema(t.Table, nulls...).wrapper()
-		for _, c := range t.Columns {
-			if was, had := stored.Columns.TypeOf(t.Name, c.Name); had && was.Scale < c.Type.Scale {
-				slog.Warn("a column has more digits after the point, so widen it in the table of any JDBC connector, which would round them", "table", t.Name, "column", c.Name, "type", c.Type)
-			}
-		}
 	}
 }

@@ -46,6 +46,10 @@ type Config struct {
 	Partitions int32  // For a topic that is not there yet. -1 is the broker's default.
 	Debezium   bool   // Debezium's envelope, rather than the feed's own JSON.
 	Schemas    bool   // With Debezium, put Kafka Connect's schema in each record.
+	// ReaderScales has the digits after the point that the user says all readers keep, by TABLE.COLUMN.
+	ReaderScales map[string]int
+	// ReaderTypes does the same for the types other than decimals.
+	ReaderTypes map[string]string
 	// Registry, with Debezium and without Schemas, has the envelopes written in Avro, under schemas that it keeps.
 	Registry *sr.Client
 	// TransactionTimeout is how long the largest transaction may take to send,
@@ -142,6 +146,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	w.resumeDigests(last)
 	w.resumeCounts(last)
 	w.resumeSchemas(last)
+	w.resumeDeleted(last)
 	if f, ok := w.format.(*debeziumFormat); ok {
 		f.oneKeyField = d.cfg.Schemas && (last.Version == 0 || last.oneKeyField)
 		w.resumeColumns(f, last)
@@ -185,6 +190,9 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	}
 	w.cluster, w.maxRequestBytes = brokers.Cluster, requestLimit(ctx, admin, brokers.Brokers)
 	if err := w.describeTopics(ctx, admin); err != nil {
+		return stored, err
+	}
+	if err := w.checkReaderTypes(append(siblings, latest)); err != nil {
 		return stored, err
 	}
 	if err := w.register(ctx, append(siblings, latest)); err != nil { // A copy whose schema is refused must not fence one that runs.
@@ -276,7 +284,7 @@ func (w *writer) admit(ctx context.Context, admin *kadm.Client, isolation kgo.Is
 		err = w.session.Admit(stored.Progress)
 	}
 	if err == nil {
-		stored.Progress, err = w.checkTopics(ctx, admin, stored)
+		stored, err = w.checkTopics(ctx, admin, stored)
 	}
 	return stored, err
 }

@@ -122,7 +122,7 @@ func (w *writer) checkSchemas(ctx context.Context, p progressRecord) error {
 			switch shape := shapeOf(found.Schema); {
 			case err != nil && !w.isUnregistered(err):
 				return w.classifyRegistry(fmt.Errorf("read schema %d from the registry: %w", used.ID, err))
-			case err != nil && i < len(p.Schemas[t.id])-1: // An old version may be deleted once its records have expired.
+			case err != nil && !t.keepsAll && i < len(p.Schemas[t.id])-1: // An old version may be deleted once its records have expired.
 			case shape.digest() != used.Digest:
 				return w.lostSchema(t, fmt.Sprint("schema ", used.ID))
 			default:

@@ -55,7 +55,8 @@ type topic struct {
 type writer struct {
 	*Destination
 	former   tables.Definitions // The next progressRecord.Former.
-	cluster  string             // Its id.
+	deleted  deletedTopics
+	cluster  string // Its id.
 	session  sink.Session
 	topics   []*topic // For each table.
 	sides    []*topic
@@ -322,7 +323,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
 	record.Owed, record.Starts, record.Placed, record.Receipts = owed, w.starts, true, map[string][]receipt{}
-	record.Former = w.former
+	record.Former, record.deletedTopics = w.former, w.deleted
 	firstOfSchema := w.noteSchemas()
 	if firstOfSchema { // The others take even an aborted record of progress at its word.
 		if err := w.CheckSiblings(ctx); err != nil {

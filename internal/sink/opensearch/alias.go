@@ -34,6 +34,7 @@ func (d *Destination) checkAlias(ctx context.Context, s sink.Session, t *tables.
 	for _, index := range slices.Sorted(maps.Keys(indexes)) {
 		alias, has := indexes[index].Aliases[t.Index]
 		switch {
+		case strings.HasPrefix(index, gatePrefix(t)):
 		case has && index != t.Index+StorageSuffix:
 			err = fmt.Errorf("%s is an alias of the index %s, whose documents a search would find beside the sink's; "+
 				"take the alias off that index, with any that begin with %[1]s%[3]s-, or choose a name that is free", t.Index, index, StorageSuffix)

@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,12 @@ var (
 func namesMappingLimit(err error) bool {
 	answer, ok := errors.AsType[*statusError](err)
 	return ok && answer.status == http.StatusBadRequest && namesLimit(answer.body)
+}
+
+// lacksIndex tells OpenSearch's 404 for an index from a proxy's.
+func lacksIndex(err error) bool {
+	answer, ok := errors.AsType[*statusError](err)
+	return ok && answer.status == http.StatusNotFound && bytes.Contains(answer.body, []byte("index_not_found_exception"))
 }
 
 // isShortOfMemory recognises each 429 that a large bulk can get even from an idle cluster.

@@ -128,7 +128,7 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 		if err := d.checkSource(ctx, t); err != nil {
 			return state, false, err
 		}
-		return state, false, d.mapColumns(ctx, t, stored.Columns)
+		return state, false, d.mapUngated(ctx, t, stored)
 	case home && !gone:
 		return state, false, sink.Fatal(fmt.Errorf("the index %s%s has been restored or has had a shard set back, and some of its shards may be older than the progress in it; "+
 			"delete all of this sink's indexes and start it as a new one", t.Index, StorageSuffix))
@@ -174,7 +174,7 @@ func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table
 	}
 	err = d.checkUnused(ctx, s, t, remedy)
 	if err == nil {
-		return state, d.mapColumns(ctx, t, nil) // Another partition may have made it from an older file.
+		return state, d.mapColumns(ctx, t, t.ChangedSince(nil)) // Another partition may have made it from an older file.
 	}
 	// Another copy of this partition may have begun since we looked.
 	stored, _, again := d.readProgress(ctx, s)
@@ -195,6 +195,13 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	if err := d.checkNoIndexHasName(ctx, t); err != nil {
 		return err
 	}
+	gates, err := d.listGates(ctx, t) // Those of an index that has been deleted would answer in its place.
+	if err == nil {
+		err = d.deleteGates(ctx, gates)
+	}
+	if err != nil && status(err) != http.StatusNotFound {
+		return err
+	}
 	fields := object{
 		"key":          object{"type": "keyword"},
 		"key_base64":   object{"type": "keyword"},
@@ -213,7 +220,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 		"settings": object{"index.query.parse.allow_unmapped_fields": false},
 		"mappings": object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields},
 	})
-	err := d.call(ctx, http.MethodPut, storage(t), body, nil)
+	err = d.call(ctx, http.MethodPut, storage(t), body, nil)
 	if status(err) == http.StatusNotFound && !d.opened.Load() {
 		return sink.Fatal(fmt.Errorf("create the index %s%s: %w; "+wrongURLRemedy, t.Index, StorageSuffix, err))
 	} else if status(err) != http.StatusBadRequest {
@@ -264,9 +271,8 @@ func (d *Destination) checkSource(ctx context.Context, t *tables.Table) error {
 	return nil
 }
 
-// mapColumns maps those of a table's columns that are not among mapped.
-func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, mapped tables.Definitions) error {
-	changed := t.ChangedSince(mapped)
+// mapColumns maps a table's columns at these positions.
+func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, changed []int) error {
 	if len(changed) == 0 {
 		return nil
 	}
@@ -311,6 +317,9 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 	for _, t := range w.d.set.Tables {
 		if !slices.Contains(w.rewriting, t.Name) {
 			continue
+		}
+		if err := w.mapGated(ctx, t, filled); err != nil {
+			return err
 		}
 		// A document with a misfit is reported, and gets the columns that do fit.
 		encode := func(e *encoder, dst []byte, c client.Change) (_ []byte, misfit error) {

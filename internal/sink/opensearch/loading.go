@@ -65,23 +65,49 @@ func (w *writer) show(ctx context.Context, t *tables.Table) (bool, error) {
 	if err := w.d.hasAlias(ctx, t, t.Index); status(err) != http.StatusNotFound {
 		return true, err
 	}
+	all, err := w.readPartitions(ctx)
+	if err != nil || !w.haveLoaded(all, t) {
+		return false, err
+	}
+	for _, theirs := range all { // A column that is added during the load has no gate.
+		if theirs.isRewriting(t) || theirs.Columns.Lacks(all[0].Columns, t.Name) || all[0].Columns.Lacks(theirs.Columns, t.Name) {
+			return false, nil
+		}
+	}
+	return true, w.d.giveAlias(ctx, t)
+}
+
+// readPartitions returns the stored progress of each, including this one.
+func (w *writer) readPartitions(ctx context.Context) (all []progressRecord, _ error) {
 	for i := range w.session.Partition.Of {
 		each := w.session
 		each.Partition.Index = i
 		theirs, _, err := w.d.readProgress(ctx, each)
-		if err != nil || !hasLoaded(theirs.Progress, t) || theirs.Indexes[t.Name] != w.indexes[t.Name].identity {
-			return false, err
+		if err != nil {
+			return nil, err
 		}
+		all = append(all, theirs)
 	}
-	if err := w.d.checkNoIndexHasName(ctx, t); err != nil {
-		return false, err
+	return all, nil
+}
+
+func (w *writer) haveLoaded(all []progressRecord, t *tables.Table) bool {
+	return !slices.ContainsFunc(all, func(p progressRecord) bool {
+		return !hasLoaded(p.Progress, t) || p.Indexes[t.Name] != w.indexes[t.Name].identity
+	})
+}
+
+// giveAlias gives a table's index its readers' alias, in one step with any other actions.
+func (d *Destination) giveAlias(ctx context.Context, t *tables.Table, others ...object) error {
+	if err := d.checkNoIndexHasName(ctx, t); err != nil {
+		return err
 	}
-	if err := w.d.refresh(ctx, t); err != nil {
-		return false, err
+	if err := d.refresh(ctx, t); err != nil {
+		return err
 	}
 	index := t.Index + StorageSuffix
-	return true, w.d.changeAliases(ctx, []object{
+	return d.changeAliases(ctx, append([]object{
 		{"add": object{"index": index, "alias": t.Index, "filter": json.RawMessage(aliasFilter)}},
 		{"remove": object{"index": index, "alias": loadingAlias(t)}}, // Beside another action, this does not fail if a sibling was quicker.
-	})
+	}, others...))
 }

@@ -84,10 +84,12 @@ func New(cfg Config) (*Destination, error) {
 		transport = cfg.Secure(plain)
 	}
 	return &Destination{
-		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: keepMethod}, token: strings.ToLower(rand.Text()[:12]),
+		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: keepMethod}, token: newToken(),
 		place: u.Host + strings.TrimSuffix(u.Path, "/"), keepsClusterSettings: cfg.KeepClusterSettings,
 	}, nil
 }
+
+func newToken() string { return strings.ToLower(rand.Text()[:12]) }
 
 // storage returns the path of the index behind a table's alias.
 func storage(t *tables.Table) string { return "/" + url.PathEscape(t.Index+StorageSuffix) }

@@ -84,6 +84,7 @@ type writer struct {
 	sole           bool                        // Whether this connection has its aliases, and has removed all others.
 	numbersChecked bool                        // As in progressRecord.
 	shown          []*tables.Table             // Those that are known to have their readers' alias.
+	ungated        []*tables.Table             // Those that are known to have no gate for which this partition must answer.
 	// unmarked says that changes have been sent since the markers were written.
 	unmarked bool
 	// readsBack says for each table whether Open found that its index mayReroute.
@@ -467,7 +468,10 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.writeReached(ctx, p); err != nil {
 		return err
 	}
-	return w.showLoaded(ctx, p)
+	if err := w.showLoaded(ctx, p); err != nil {
+		return err
+	}
+	return w.ungateFilled(ctx)
 }
 
 // storeProgress makes this connection the sole one, or else writes the markers first.

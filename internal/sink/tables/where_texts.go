@@ -19,6 +19,9 @@ var (
 	// dateOrTime matches a date, and any time of day with what comes before and after its digits.
 	dateOrTime = regexp.MustCompile(`^(?:19|20)\d\d-[01]\d-[0-3]\d(?:([Tt ])\d\d:[\d:.]+(.*))?$`)
 	yearFirst  = regexp.MustCompile(`^\d{4}($|-(\d\d($|-(\d\d|$))|$))`)
+	// yearLast matches the start of a date such as "12/31/26", "31.12.2026" or "Thu, 31 Dec 2026".
+	yearLast = regexp.MustCompile(strings.NewReplacer("DAY", `(0?[1-9]|[12]\d|3[01])`, "MONTH", `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?`).
+			Replace(`(?i)^(DAY/DAY/\d\d|(DAY[-./]DAY[-./]|([a-z]+,? )?(DAY[- ]MONTH[- ]|MONTH DAY,? ))(19|20)\d\d)($|[ ,T])`))
 )
 
 var (
@@ -84,6 +87,9 @@ func orderTimes(x, y string) (order int, areTimes bool) {
 func orderTexts(x, y string) (int, error) {
 	if order, areTimes := orderTimes(x, y); areTimes {
 		return order, nil
+	}
+	if x != y && yearLast.MatchString(x) && yearLast.MatchString(y) {
+		return 0, errUnlikeTexts
 	}
 	if order, areVersions := orderVersions(x, y); areVersions {
 		if order != 0 && order != cmp.Compare(x, y) {

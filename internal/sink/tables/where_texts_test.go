@@ -15,6 +15,8 @@ func TestWhereReadsATextAsItSeemsOrRefusesTheRow(t *testing.T) {
 		`"1.2.3" >= "1.2"`: yes, `"2.0" > "1.9.9-rc1"`: yes, `"1.1.9" >= "1.2"`: no, `"10.0.0.1" >= "10.0"`: yes,
 		`"1.10.0" >= "1.2"`: versions, `"1.10.0" >= "1.2.0"`: versions, `int(split("10.1.0", ".")[0]) > 9`: yes, `"1.200.000" > "500.00"`: unlike, `"v" + "1.10.0" >= "v1.2"`: no,
 		`"09.03.2027" >= "2027-01-01"`: unlike, `"2027.01.09" < "2027-02-01"`: unlike, `"1.200.000.000" > "500.00"`: unlike, `"192.168.100.100" > "10.0.0.1"`: yes,
+		`"12/31/2026" >= "01/01/2027"`: unlike, `"31.12.2026" >= "01.01.2027"`: unlike, `"12/31/26 9:00" >= "1/1/27"`: unlike, `"31-Dec-2026" >= "01-Jan-2027"`: unlike,
+		`"Dec 31, 2026" >= "April 1, 2027"`: unlike, `"Thu, 31 Dec 2026 09:00:00 GMT" >= "Fri, 01 Jan 2027 00:00:00 GMT"`: unlike, `"10.0.2026" > "10.0.1999"`: yes, `"" < "1/1/2027"`: yes,
 		`none(value.tags, # == "private")`: noArray, `all(value.tags, # != "private")`: noArray, `!any(value.tags, true)`: noArray, `count(value.tags, # == "p") == 0`: noArray,
 		`value.ref[0] != "Ö"`: no, `value.ref[0:1] != "Ö"`: no, `value.ref[-1] == "2"`: yes, `get(value.ref, 3) == nil`: yes, `value.ref[1:] + key[:4] == "-2load"`: yes,
 		`value.list[1:] == ["b"]`: yes, `any(value.list[:1], # == "a")`: yes, `value.ref[5:9] == ""`: yes, `upper(key[:1]) == "L"`: yes,

@@ -65,7 +65,7 @@ func New(cfg Config) (*Destination, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, place, err := objects.Open(cfg.Outbox, cfg.S3Endpoint)
+	store, place, err := objects.OpenPrivate(cfg.Outbox, cfg.S3Endpoint)
 	return &Destination{cfg: cfg, endpoint: e, objects: store, place: place, before: isTrue(cfg.Before)}, err
 }
 
@@ -79,7 +79,7 @@ func (d *Destination) Needs() sink.Needs {
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
 	w := &writer{Destination: d, session: s, outbox: outbox{d.objects, s.Slot()}}
 	if !s.Returning && !strings.HasPrefix(d.cfg.Outbox, "s3://") {
-		if err := os.MkdirAll(d.cfg.Outbox, 0o700); err != nil { // Its files are not private themselves.
+		if err := os.MkdirAll(d.cfg.Outbox, 0o700); err != nil {
 			return nil, sink.Progress{}, sink.Fatal(fmt.Errorf("make the outbox: %w", err))
 		}
 	}

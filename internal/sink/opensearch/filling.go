@@ -1,0 +1,165 @@
+package opensearch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// A new column must be mapped before it is filled in, and a search of it would miss rows until every partition has done that. So would one of a column that is being dropped.
+// A gate makes such searches fail meanwhile. This file decides when there is one. See journal/opensearch-new-columns.md.
+
+// hasColumn reports whether a partition has filled a column in.
+func (p progressRecord) hasColumn(t *tables.Table, column string) bool {
+	return p.Columns[t.Name+"."+column] != ""
+}
+
+func (p progressRecord) isRewriting(t *tables.Table) bool {
+	return slices.Contains(p.Rewriting, t.Name)
+}
+
+// unfilled returns the columns that can be searched, and that any of these partitions lacks.
+func unfilled(t *tables.Table, all ...progressRecord) (names []string) {
+	for _, c := range t.Columns {
+		if c.Type.Kind != tables.JSONKind && slices.ContainsFunc(all, func(p progressRecord) bool { return !p.hasColumn(t, c.Name) }) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+// partial returns those, and the searchable columns that have left the table and that any of these partitions still has.
+func partial(t *tables.Table, all ...progressRecord) []string {
+	names := unfilled(t, all...)
+	for _, p := range all {
+		for column := range p.Columns {
+			name, own := strings.CutPrefix(column, t.Name+".")
+			was, _ := p.Columns.TypeOf(t.Name, name)
+			if own && was.Kind != tables.JSONKind && !slices.ContainsFunc(t.Columns, func(c tables.Column) bool { return c.Name == name }) {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// isSettled reports whether all partitions have a column or all lack it, and none may be filling it in or dropping it.
+func isSettled(t *tables.Table, column string, all []progressRecord) bool {
+	return !slices.ContainsFunc(all, func(p progressRecord) bool {
+		return p.isRewriting(t) || p.hasColumn(t, column) != all[0].hasColumn(t, column)
+	})
+}
+
+// mapUngated is mapColumns for Open. It leaves those that need a gate to mapGated, unless the mapping has them already, and so may refuse their type.
+func (d *Destination) mapUngated(ctx context.Context, t *tables.Table, stored progressRecord) error {
+	added := unfilled(t, stored)
+	if len(added) == 0 {
+		return d.mapColumns(ctx, t, t.ChangedSince(stored.Columns))
+	}
+	m, err := d.readMapping(ctx, t)
+	if err != nil {
+		return err
+	}
+	return d.mapColumns(ctx, t, slices.DeleteFunc(t.ChangedSince(stored.Columns), func(i int) bool {
+		name := t.Columns[i].Name
+		return m.isDeclared() && slices.Contains(added, name) && m.Properties[name] == nil
+	}))
+}
+
+// mapGated makes any gate that is needed, and maps the columns that are not among filled. The stored progress must say that the table is being rewritten.
+func (w *writer) mapGated(ctx context.Context, t *tables.Table, filled tables.Definitions) error {
+	var own progressRecord
+	if own.Columns = filled; !w.encoder.mappings[t.Name].isDeclared() || len(partial(t, own)) == 0 {
+		return nil
+	}
+	if err := w.gate(ctx, t); err != nil {
+		return fmt.Errorf("keep searches from the new or dropped columns of %s until its documents are rewritten, with an empty index %s*: %w", t.Index, gatePrefix(t), err)
+	}
+	return w.d.mapColumns(ctx, t, t.ChangedSince(filled))
+}
+
+// gate never counts on a gate that is there, since another partition may have decided to delete that one.
+func (w *writer) gate(ctx context.Context, t *tables.Table) error {
+	all, err := w.readPartitions(ctx)
+	if err != nil {
+		return err
+	}
+	unshown := w.d.hasAlias(ctx, t, t.Index)
+	switch {
+	case unshown == nil:
+	case status(unshown) != http.StatusNotFound:
+		return unshown
+	case !w.haveLoaded(all, t):
+		return nil // The partition that ends the load will see this one's progress, and wait for the columns too.
+	}
+	earlier, err := w.d.listGates(ctx, t)
+	if err != nil {
+		return err
+	}
+	columns := partial(t, all...)
+	w.ungated = slices.DeleteFunc(w.ungated, func(other *tables.Table) bool { return other == t })
+	name, actions, err := w.d.createGate(ctx, t, columns)
+	if err != nil {
+		return err
+	}
+	if unshown != nil { // Another partition may be about to show it without a gate.
+		err = w.d.giveAlias(ctx, t, actions...)
+	} else if err = w.d.changeAliases(ctx, actions); err != nil && !lacksIndex(err) {
+		// Nothing counts on this gate yet, and the next try makes another.
+		return errors.Join(err, w.d.deleteGates(ctx, map[string][]string{name: columns}))
+	}
+	if lacksIndex(err) {
+		return nil // Another partition has put its own gate in this one's place.
+	} else if err != nil {
+		return err
+	}
+	maps.DeleteFunc(earlier, func(_ string, gated []string) bool {
+		return slices.ContainsFunc(gated, func(column string) bool { return !slices.Contains(columns, column) })
+	})
+	return w.d.deleteGates(ctx, earlier)
+}
+
+// ungateFilled follows a commit. As in showLoaded, the last partition to finish sees that all have.
+func (w *writer) ungateFilled(ctx context.Context) error {
+	for _, t := range w.d.set.Tables {
+		if slices.Contains(w.ungated, t) || !w.encoder.mappings[t.Name].isDeclared() {
+			continue
+		}
+		if done, err := w.ungate(ctx, t); err != nil {
+			return fmt.Errorf("let searches use the new columns of %s: %w", t.Index, err)
+		} else if done {
+			w.ungated = append(w.ungated, t)
+		}
+	}
+	return nil
+}
+
+// ungate reports whether a table has no gate left. It lists them first, so that it reads any progress which was stored before one was made.
+func (w *writer) ungate(ctx context.Context, t *tables.Table) (bool, error) {
+	gates, err := w.d.listGates(ctx, t)
+	count := len(gates)
+	if err != nil || count == 0 {
+		return true, err
+	}
+	all, err := w.readPartitions(ctx)
+	if err != nil {
+		return false, err
+	}
+	maps.DeleteFunc(gates, func(_ string, gated []string) bool {
+		return slices.ContainsFunc(gated, func(column string) bool { return !isSettled(t, column, all) })
+	})
+	if len(gates) == 0 {
+		return false, nil
+	}
+	if err := w.d.refresh(ctx, t); err != nil {
+		return false, err
+	}
+	return len(gates) == count, w.d.deleteGates(ctx, gates)
+}
