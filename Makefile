@@ -3,7 +3,7 @@ export CGO_ENABLED := $(if $(filter darwin,$(shell go env GOOS)),1,0)
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo quick test-in-process test-some-seeds test-race test test-integration test-asleep test-awake test-faults test-outside-then-heavy test-more-seeds test-tutorial test-heavy test-overload fuzz mutants compare lint proto
+.PHONY: build demo quick test-in-process test-some-seeds test-race test test-integration test-asleep test-awake test-faults test-outside-then-heavy test-more-seeds test-tutorial test-heavy test-overload test-hungry test-hungry-faults test-surge fuzz mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -40,8 +40,8 @@ test:
 
 # This test sleeps for eleven minutes, so it runs beside the others.
 SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
-# These judge real time while they fill some cores, so each runs alone.
-HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$|^TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint$$|^TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn$$|^TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint$$
+# These judge real time while they fill some cores, so they run after the crowded stages.
+HUNGRY := ^TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon$$|^TestLargeRollbacksOfNothingDoNotHoldTheCheckpoint$$|^TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn$$|^TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint$$|^TestLosersThatNoLongerWantTheKeyDoNotGiveUpInLine$$|^TestTheJavaExampleWritesAndReadsWithCertificates$$
 HUNGRY_FAULTS := ^TestPromisesHold$$/^hostile_writers$$
 
 test-integration:
@@ -59,9 +59,10 @@ test-awake:
 test-faults:
 	go test -tags integration -timeout 45m -skip '$(HUNGRY_FAULTS)' ./integration/faults
 
-# The outside systems fill the cores, and some heavy tests judge time.
+# The outside systems fill the cores, and some heavy tests judge time. Each package runs a cluster
+# for every core, so all packages at once would stall the disk, and take 40 GB of it.
 test-outside-then-heavy:
-	go test -tags integration -timeout 45m -skip '$(HUNGRY)' $$(go list -tags integration ./integration/... | grep -v '/faults$$'); \
+	go test -tags integration -p 3 -timeout 45m -skip '$(HUNGRY)' $$(go list -tags integration ./integration/... | grep -v '/faults$$'); \
 		outside=$$?; $(MAKE) -k test-heavy test-more-seeds test-tutorial && exit $$outside
 
 test-tutorial:
@@ -76,8 +77,15 @@ test-more-seeds:
 
 # These need the cores to themselves.
 test-overload:
+	$(MAKE) -k -j1 test-hungry test-hungry-faults test-surge
+
+test-hungry:
 	go test -tags integration -p 1 -run '$(HUNGRY)' ./internal/lab/hostile ./integration/writers
+
+test-hungry-faults:
 	go test -tags integration -run '$(HUNGRY_FAULTS)' ./integration/faults
+
+test-surge:
 	go test -tags overload -timeout 30m -v ./internal/lab/surge
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.
