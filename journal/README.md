@@ -85,12 +85,14 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [describing-a-table](describing-a-table.md): patterns for keys, and why the flags that restated the tables file are gone.
 - [parquet-readers](parquet-readers.md): why files are staged until they are committed, and what DuckDB's `state()` checks.
 - [changing-tables](changing-tables.md): why a tables file may only grow, how a table is loaded in place, and where dead letters live.
+- [a-table-amid-its-first-load](a-table-amid-its-first-load.md): how PostgreSQL fails a query of a table that lacks rows.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 - [sink-model](sink-model.md): a model of an operator, run against every sink, and what it has found.
 - [sink-parts](sink-parts.md): the parts of a sink's core.
 - [sink-limits](sink-limits.md): one rule for a destination's limits of size, time and rate.
 - [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, and what becomes of older indexes.
 - [opensearch-declared-types](opensearch-declared-types.md) and [opensearch-guards](opensearch-guards.md): why a query of a field without a type fails, and how.
+- [opensearch-new-columns](opensearch-new-columns.md): an empty index that fails searches of a column until it is filled in.
 - [what-readers-of-lakes-and-search-must-do](what-readers-of-lakes-and-search-must-do.md): the caveats that no sink can remove.
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
 - [closing-a-period](closing-a-period.md): how a close avoided reading the whole table, and why it reads it again.

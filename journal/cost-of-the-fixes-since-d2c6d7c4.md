@@ -18,3 +18,12 @@ We ran it again, four times on each build in turn, once the writers had their pa
 | `50742f65` | 8.9, 7.0, 6.8, 8.4 | 620, 618, 625, 621 |
 
 Again we saw no cost. This load has no TLS and no stock client, whose cost is [recorded apart](the-owner-of-a-transaction.md#a-client-without-a-secret).
+
+A third set of four runs each followed the fixes of permits, forgotten locks and the gateway. The waits were under 3 s, but for 11 s in the first run.
+
+| Build | Lag p99 of the worst window, in ms | CPU seconds of the whole run |
+|---|---|---|
+| `d2c6d7c4` | 20.4, 7.4, 7.4, 8.0 | 644, 612, 587, 606 |
+| `c523c03e` | 8.3, 7.8, 7.6, 7.6 | 622, 616, 605, 592 |
+
+The medians are both 7.7 ms. Commit p99 was 20.0 to 21.4 ms, against 19.6 to 20.7 in the earlier build's three quiet runs, so commits may cost half a millisecond more.

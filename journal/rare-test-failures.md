@@ -132,3 +132,25 @@ An uneven scatter in `TestAdmin` needs a sign in the nodes as well.
 
 - `TestAStandbyDoesNotChangeTheRulesOfTheCopyThatItRelieves` took an `--until` while the standby still ran, and the standby passed it. That copy now has none, and is interrupted.
 - `TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll` looked for its row in the period in which the write had returned. The period's bill agreed with the stores, so the write had committed in an earlier one. The test now writes until a write begins and ends in one period.
+
+## An acknowledgement that came before any commit
+
+`TestHostedPostgres/AuthorityIsRenewedUnderARunningSink` took its sink's acknowledgement for a commit. But a new sink acknowledges its start before it stores anything, so a slow one passed both waits with no row loaded. The test now loads the table first.
+
+## Five failures on starved cores
+
+These came in two runs of CI at load averages of 400 and more. None was a wrong answer.
+
+| Test | Cause | What changed |
+|---|---|---|
+| `TestTheCommandsOfTheREADMEPrintWhatItShows` | The demo's scenes each began by the clock, so it killed a store before it had shown any checkpoint | A scene begins only after the one before has shown one |
+| `TestTheJavaExampleWritesAndReadsWithCertificates` | We infer that a JVM did not get through its start within the client's 30 s. The test took 170 s, and it passes in 130 s with a thirteenth of a core | It keeps its limits, and runs after the crowded stages |
+| `TestLosersThatNoLongerWantTheKeyDoNotGiveUpInLine` | We infer the same of Python's 300 threads. It took 107 s, and passes in 68 s on that core | The same |
+| `TestOurWriterLosesNoTransactionWhenTheStoresBecomeDistant` | A trace showed the client's measurement of the first jump arriving amid the second. The store then counts as distant, which is [an open bug](bugs/a-sudden-distance-costs-a-transaction.md) with a test of its own. We did not see the failure again, and a stall of 1.6 s would also explain it | Each jump has a new client. It still has one try |
+| Fifteen tests of `internal/control/quorum`, in the same minute | Their nodes share one process, and kept missing the second in which a peer must answer | Nothing. The package passes on a core and a half |
+
+## A refusal for another reason
+
+`TestNoMemberIsRemovedWhileTheThirdIsAway` asked once for a removal, and required the refusal that too few nodes have answered. A node first gives itself half a second to confirm its quorum, and once refused for that instead, with a timeout.
+A real node asks again, and so does the test now. A request that is granted still fails it at once, and it now also checks that the member stays. `TestARunningNodeIsNotRemovedOnAnothersWord` had the same race.
+With the first confirmation made to time out, both failed before this change and pass after it.

@@ -46,6 +46,8 @@ A later run took 2,093 s, and 2,629 s on CI's machine, where the race detector w
 
 `GOMAXPROCS=4` for the nodes and sinks gained nothing on busy cores: two tests of PostgreSQL took 131 s of CPU with it, and 123 s with 32.
 
+With all eight packages of outside systems at once, about 800 nodes ran, the disk stalled, and dozens of tests timed out on a busy machine. Three packages at a time took 700 s, with about 500 nodes at most and 29 GB of scratch in place of 41.
+
 ## The limit of the slow cluster's test
 
 `TestAClusterThatIsTenTimesSlowerDoesNoMoreWorkForEachCommit` once required a usual median commit of at most 30 ms, and now allows 31. We looked for a slowdown behind that, and found none at the commit that first changed the limit.

@@ -14,6 +14,6 @@ We went through the exceptions that remain for restores, promotions and recoveri
 | A rebuilt control lacks the consumers' names | To copy them to the stores | Each acknowledgement would wait for the stores, or the copy would be stale. Unknown names are refused, and the loss is declared |
 | After `promote --force` both clusters can commit | A lease in the location, without which a primary stops | Every outage of the backup location would then stop all writes. The default, `promote`, refuses |
 | A demoted cluster that is set back by disk snapshots commits again | To read the location at each cold start | Disks from before the first standby know no location, and an outage of it would keep a sound cluster down after a power cut |
-| The guards do not know what `d2c6d7c4` accepted or imported | To refuse after every upgrade | That build recorded nothing, so every sound cluster would be refused too |
+| The guards do not know what `d2c6d7c4` imported, or [a loss that both sides have forgotten](bugs/a-sink-did-not-know-of-an-earlier-releases-loss.md) | To refuse after every upgrade | That build recorded nothing, so every sound cluster would be refused too |
 | A log without the times of restarts refuses some sound positions | To judge them by their evidence | The same log results if the parent was set back, and evidence covers only the last seconds. A sink that could not fetch the times could still add them to a later segment |
 | A `standby` that is interrupted as it begins holds pruning | To withdraw its note | Its request to control may still arrive. `backup prune` names the standby, and `backup forget-standby` releases it |

@@ -1,18 +1,27 @@
-# Requests for a dead range fill a capture node's room
+# Requests for a dead range filled a capture node's room
 
 **Found by** an outside tester of commits, by reading. We then showed it.
 
-**Symptom.** While 300 callers asked for a key of a range without a quorum, `GET /v1/kv` for a sound range had no answer. About 17 such requests a second are enough.
+**Symptom.** While 300 callers asked for a key of a range without a quorum, `GET /v1/kv` for a sound range had no answer. About 17 such requests a second were enough.
 
-**Cause.** A request may read large values, so a node runs only 256 small ones at once. One that waits for a range keeps its place for up to 15 s.
+**Cause.** A request may read large values, so a node runs only 256 small ones at once. One that waited for a range kept its place for up to 15 s.
 
-**It is open.** We argued through these cures, and built none.
+**Fix.** The node's feed already knows which ranges have no leader, so nothing need be asked. A request for such a range gives up its place before it has sent anything, and waits for a second room.
+It does run there, since the feed may be wrong. While it waits it looks again every 100 ms, or a failover's requests would stay behind those of a dead range.
+A request that was already running when its range died moves to a third room, which newcomers cannot fill.
 
-| Cure | Why it was not taken |
+| Another cure | Why it was not taken |
 |---|---|
 | A request that has waited gives up its place | Thousands would then read their values together when the range returns |
 | A newcomer ends the oldest request | A failover would turn commits into unknown outcomes, and more callers still fill the room |
 | Each range gets a share | Two dead stores take many ranges with them |
-| A request that waits first checks that its ranges answer, and may then use a second room | This looks right for a dead range. But in an overload it adds reads that nothing bounds |
+| A request that waits first checks that its ranges answer | In an overload it adds reads that nothing bounds |
+| A full second room refuses at once | A plain failover would refuse requests that used to wait |
 
-**Test.** `TestRequestsForARangeWithoutAQuorumLeaveRoomForOthers` is marked as expected to fail.
+**Cost.** Each key of a request takes a look-up in the frontier. While ranges have no leader, a node may run up to 160 MiB of requests, where it ran 64.
+A waiting body must count somewhere. So once 32 MiB of them wait, a further request for a range that has had no leader for 5 s gets 503 at once.
+
+**Still open.** A request for a sound range keeps its place while it waits for a lock, even if a dead range must decide that lock. The feed names only the range of such a lock, and to set all of that range's requests aside would hold up its other keys.
+`TestRequestsForAKeyThatADeadRangeKeepsLockedLeaveRoomForOthers` is marked as expected to fail.
+
+**Tests.** `TestRequestsForARangeWithoutAQuorumLeaveRoomForOthers` on real processes. `TestRequestsForARangeThatDiesStandAside`, `TestAFailoverBesideADeadRangeRefusesNothing` and `TestARangeThatOnlySeemsLeaderlessIsServed`.

@@ -10,8 +10,8 @@
 
 **What was rejected.** A digest would also catch a wrong order, but a snapshot's row has another timestamp after each restore, and a mistyped change is caught already. A list would put keys into control, without a bound.
 
-**What is left.** A tester showed that orders which control never counted make up for one that is missing. The lines that an earlier restore has logged for a row no longer do. A new discard, or one of `d2c6d7c4`, still does: `TestAnotherOrderDoesNotMakeUpForADiscardThatIsLeftOut`.
+**What was left.** Orders which control never counted [made up for one that was missing](another-order-hid-a-missing-discard.md), which took a digest after all.
 
-**Cost.** One more field in the reports, from cluster version 3. Whoever means to let a version count must give `--discards-omitted`. A cluster that has been restored itself, or has had `consumer delete`, still has only the operator's word.
+**Cost.** One more field in the reports, from cluster version 3. Whoever means to let a version count must give `--discards-omitted`.
 
 **Test.** `TestNoDiscardIsLeftOutUnnoticedAfterARestore`.

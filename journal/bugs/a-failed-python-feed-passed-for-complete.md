@@ -10,4 +10,4 @@
 
 **Cost.** Such programs now fail.
 
-**Test.** `test_a_feed_that_was_cut_short_never_passes_for_complete`, for both Python clients.
+**Test.** `test_a_feed_that_was_cut_short_never_passes_for_complete`, for both Python clients. `TestPythonPackageIsTypedAndPassesItsOwnTests` runs it.

@@ -11,7 +11,11 @@ At first that left out writes and reads of the latest value. On real processes, 
 
 **Cost.** Such a read waits for up to 1.5 s before it is told of the lock. A write has a conflict after 1.5 s, where it used to go on waiting for a transaction that was alive.
 
-**Still open.** A read that has been told of the lock after those 1.5 s can get the error. So can a read or a write if the horizon passes the transaction between its request and its client's question to the primary.
-A stock client would read again if the primary called the transaction alive. We rejected that, since one who wants its outcome asks the same question, and would be misled.
+**A second fix.** `client/kv` can tell the two questions apart, since the stock client's `GetTxnStatus` always sets `rollback_if_not_exist`, and its first question about a lock never does.
+It takes a forgotten outcome of such a lock for one to wait for, and so sends its request again. That covers keys over HTTP too. Python's writer never asks a primary.
 
-**Tests.** `TestScripts/read` in `internal/store/txn`. `TestAReaderThatIsToldOfALockLearnsItsOutcome` shows what is open, as an expected failure.
+**Still open** for stock clients. A read that has been told of the lock after those 1.5 s can get the error. So can a read or a write if the horizon passes the transaction between its request and its client's question to the primary.
+A stock client would read again if the primary called the transaction alive. We rejected that, since one who wants its outcome asks the same question, and would be misled.
+`client/kv` can still get the error if it has found the lock expired and its primary missing, and the horizon passes before the very next request.
+
+**Tests.** `TestScripts/read` in `internal/store/txn`, and `TestACallGoesOnPastALockWhoseOutcomeIsForgotten`. `TestAReaderThatIsToldOfALockLearnsItsOutcome` shows what is open, as an expected failure.

@@ -16,4 +16,4 @@ The pace of replies to a key's losers, 400 a second, is more than such a cluster
 
 We kept none. The second is worth another try, with hot keys named by the replies that are held.
 
-**Test.** That test excuses this one checker, and only where the process has two cores or fewer.
+**Test.** That test excuses slow commits, and only where the process has two cores or fewer. The checkpoint must still be fresh, and most of the control client's commits must succeed within their second.

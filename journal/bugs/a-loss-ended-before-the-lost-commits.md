@@ -12,5 +12,11 @@ A lead of over two hours takes a wrong `clock confirm`, which a restore must be 
 **Cost.** The command waits for up to a minute, and beyond that is refused until the clocks agree, as a restore of the latest time already was.
 
 **Left.** Nothing shows a lead that the location has not recorded. `restore --copied` and `promote --offline` have no location to ask. A rebuild already passes what the stores have heard, and the other losses keep their oracle.
+That remains a known issue, which `TestALossReachesTheCommitsOfAnOriginalWhoseLeadTheLocationDoesNotShow` shows. Its clocks jump after the last file was written, so the location is byte for byte that of a cluster with right clocks. We weighed these cures, and built none:
 
-**Test.** `TestALossReachesTheCommitsOfAnOriginalWhoseClocksWereAhead`. `verify` now sets the new cluster's clocks to the end of the log, and not to the restored time.
+- Only the largest possible lead covers that case, and it is over an hour. To wait for that would stop every restore for as long.
+- To leap there would put the next hours' commits into the wrong billing periods after every restore, and the next restore would need twice the lead.
+- To end the loss there without a leap would refuse a new backup's log for that hour, since a log never crosses a loss. The new cluster's first commits would then have no second copy.
+- The files' own times could show a steady lead, if the location's clock is right. That narrows the case, and does not end it.
+
+**Test.** `TestALossReachesTheCommitsOfAnOriginalWhoseClocksWereAhead`. `verify --restore` leaves up to half a minute of that wait in place, and checks that the loss covers the rest of the log.

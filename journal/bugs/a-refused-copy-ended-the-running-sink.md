@@ -17,7 +17,7 @@
 | PostgreSQL | The right to create a new table, and while another copy has the partition's lock, whether every row fits a new column |
 | The others that have columns | If the cluster knows of a living copy, whether the store's rows at the checkpoint fit a new column |
 
-Filling first would not do: PostgreSQL's running copy reconnects and evicts the newcomer, and in the other sinks only the owner may write. So the rows are read once more, while the old copy goes on. A copy that fails that trial sends no report at all. A tester found that its last one hid the living copy from a supervisor's next try, and that its first one kept a standby waiting.
+Filling first would not do: PostgreSQL's running copy reconnects and evicts the newcomer, and in the other sinks only the owner may write. So the rows are read once more, while the old copy goes on. A copy that fails that trial sends no report at all. A tester found that its last one hid the living copy from a supervisor's next try, and that its first one kept a standby waiting. `TestACopyWhoseColumnDoesNotFitLeavesTheStatusToTheLivingOne` covers both.
 
 **What is left.** Parquet also fills its older versions, which the store may no longer have. A misfit among those, like one in a new table or in the next change, stops the sink that has taken over.
 A stream that has had no event gives a webhook nothing to repeat.

@@ -13,3 +13,4 @@ At 300 ms that took a crowded machine, and came in one run of 42. At 700 ms it c
 A store that was already over 100 ms away gets only its usual margin of twice the round trip, since asking the others would delay each distant failover.
 
 **Test.** `TestOurWriterLosesNoTransactionWhenTheStoresBecomeDistant` now also jumps to 700 ms, and failed three times of three without the fix.
+So a distant writer still has the bug. `TestOurDistantWriterLosesNoTransactionWhenItsRoundTripJumps` is marked for that, and showed it in two runs of three, with a jump from 120 to 700 ms.

@@ -17,5 +17,5 @@ The false alarm that we had feared comes from old disks of control that are star
 
 **Cost.** Readers must accept the loss, as after any restore. One that passes the gap before the capture node has reached control is stopped only then. A capture node that is restarted has no timelines to show.
 
-**Test.** `TestSnapshotsThatACaptureNodeHasOutlivedHideNoGap`, `TestARestoreThatACaptureNodeHasOutlivedDeclaresALoss`, `TestACaptureNodeWitnessesOnlyTheHistoriesThatWereOpenToWriters` and `TestTwoHistoriesShareWhatBothHadSettled`.
-The fault runs of promise 13 now accept that one loss in their audits and replays, and only where the capture nodes were left running. They present positions as before.
+**Test.** `TestSnapshotsThatACaptureNodeHasOutlivedHideNoGap`, `TestARestoreThatACaptureNodeHasOutlivedDeclaresALoss`, `TestACaptureNodeWitnessesOnlyTheHistoriesThatWereOpenToWriters`, `TestAChainLacksOnlyAHistoryThatMayHaveCommitted` and `TestTwoHistoriesShareWhatBothHadSettled`.
+The fault runs of promise 13 now accept that one loss in their audits and replays, and only where the capture nodes were left running. They check its cause and both its ends, and present positions as before.

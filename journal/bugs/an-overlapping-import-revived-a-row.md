@@ -17,4 +17,8 @@ A full record drops its longest list of hashes, and then joins neighbours. So it
 
 **Still open.** An import from before the record left nothing once its rows' deletions were collected, as `TestAnExtractOfAnUnrecordedFilePutsBackNoDeletedRow` shows. To doubt every file on an upgraded cluster would make `--existing keep` a habit there, which turns the whole guard off.
 
+We looked again for a narrower rule, and there is none. Take two clusters of `d2c6d7c4`. One imports the key `a` and the other `b`, and each deletes its key. Once those deletions are collected, neither has any trace of which it was.
+A file with `a` then revives a row in the first, and is new in the second. A rule must treat both alike, whatever it knows of the cluster's age and losses.
+Doubting a key whose neighbours are older than the upgrade would miss it once those have been rewritten, and would refuse new random ids.
+
 **Tests.** `TestAnExtractOfAnEarlierFilePutsBackNoDeletedRow`, `TestOnlyKeysThatAnEarlierFileMayHaveHadAreInDoubt` and `TestAFullRecordLosesNoKeyAndLeavesLaterNumbersFree`.

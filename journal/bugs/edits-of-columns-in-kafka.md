@@ -11,4 +11,4 @@
 
 **Test.** `TestKafkasColumnsAreWidenedBeforeTheirFirstRecordAndDroppedOnce`. The guide's settings were run by hand.
 
-**What is left.** The connector rounds a widened decimal to the type of its own table. The records are exact and have the new scale, and the sink cannot know who reads them, so refusing the edit would stop every other reader's. The guide has the `ALTER TABLE`, and the sink warns.
+The connector also [rounded a widened decimal](a-connector-rounded-a-widened-column.md).

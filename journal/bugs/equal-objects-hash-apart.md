@@ -13,6 +13,6 @@ The mask `hash_as_written` lets a new destination join an old one. Texts and pla
 
 **Wrong guess.** We had thought that any fix must change stored hashes.
 
-**Cost.** An old destination hashes by spelling until it is loaded anew. With `hash` in both, an old and a new one do not join on a field that is not spelt canonically. A new destination with `hash` cannot go back to `d2c6d7c4`. The first version read a field once for each of its levels, and a tester's 2 MB in 3,000 levels took 8 s. It is now decoded once.
+**Cost.** An old destination hashes by spelling until it is loaded anew. With `hash` in both, an old and a new one do not join on a field that is not spelt canonically. A new destination with `hash` cannot go back to `d2c6d7c4`. The first version read a field once for each of its levels, and a tester's 2 MB in 3,000 levels took 8 s. It is now decoded once, as `TestADeepFieldIsHashedAboutAsQuicklyAsAFlatOne` checks.
 
 **Tests.** `TestEqualObjectsHaveOneHash` and `TestADestinationKeepsItsFormOfHashes`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each connection refuses an alias that another index has, or that does not hide tombstones. A running sink waits instead. That error, and a missing pipeline, are the index's.
 
-**Cost.** One more request for each table and connection. Who searches several indexes needs an alias of their own.
+**Cost.** One more request for each table and connection. Who searches several indexes must list their aliases.
 
 **Tests.** `TestOpenSearch/AliasThatShowsMoreThanTheTableIsRefused`.

@@ -43,3 +43,4 @@ In a busy Go process, calls that wait in the program's own code still hold their
 - Places that lapse after a second are all taken again by writes with a deadline of a second.
 
 The tests are `TestLosersWaitOnlyWhileTheyStillWantTheKey` and `TestCallsThatWaitDoNotStopTheOthersOfABusyProcess` in `client/kv`, those of `integration/writers/bursts_test.go`, and Python's `test_losers.py`.
+The second is marked as expected to fail where calls wait in their own code under a slow scheduler. In one run, the other calls then made 6% of their usual progress.

@@ -8,4 +8,4 @@
 We also made all of the sink's connections fall silent without a reset, 15 times under load. It went on within 16 s each time.
 
 **Verdict.** The tests' harness of that time killed every background command after three minutes, which would look the same. No stall has been seen since that was mended.
-That is no proof, but we no longer list it as a known issue.
+That is no proof, so it stays among the known issues. It has no marked test, since no known fault brings it about.

@@ -1,0 +1,18 @@
+# A sink did not know of a loss that an earlier release had accepted
+
+**Found by** a review of the manual's exceptions.
+
+**Symptom.** A sink had gone on across `recover ranges` under `d2c6d7c4`. After the upgrade, a resend could put the store's older rows into its ledger.
+
+**Cause.** That build stored no word of the loss, and the sink asked only for losses above its checkpoint.
+
+**Wrong guess.** We had thought that only refusing every upgraded sink could help. But the cluster keeps the loss, and the progress has the start of each table.
+
+**Fix.** At each connection the sink asks when the last loss of ranges ended. A table that began before then, and has passed it, is [treated as after any such loss](../outliving-a-loss-of-ranges.md).
+
+**Cost.** One call for each connection. A table is doubted even if it was loaded again under the earlier release.
+
+**Still open.** A cluster forgets a loss below its horizon when it declares another, and one from before the backup when it is restored or switched over. If that came before the sink's first start with this release, neither side has a record.
+The two then store the same as a pair that never lost a range, so any rule that refused one would refuse both, for good. `TestALogIsNotSentATableAgainAfterALossThatNobodyRemembers` shows that.
+
+**Tests.** `TestALogIsNotSentATableAgainAfterALossThatAnEarlierReleaseAccepted`, and the end of `TestALedgerWaitsForACorrectionThatARecoveryHasLost`.
