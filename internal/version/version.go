@@ -36,9 +36,11 @@ const (
 	Sequenced
 	// Recorded adds records of facts that earlier versions infer, such as what a cluster has lost or taken over from another.
 	Recorded
+	// Fourth adds the records that control keeps for a sink, such as its discards.
+	Fourth
 
 	// Latest is the newest version that this binary supports.
-	Latest = Recorded
+	Latest = Fourth
 )
 
 // A Range is the versions from Oldest to Newest, inclusive.
