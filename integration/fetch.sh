@@ -8,11 +8,11 @@ cache=$(cd .. && pwd)/.cache/integration
 mkdir -p "$cache"
 
 # once NAME RECIPE... runs fetch_NAME into a fresh directory, unless it has
-# already succeeded with these recipe files.
+# already succeeded with that function and these recipe files.
 once() {
   local name=$1 stamp
   shift
-  stamp=$(cat fetch.sh "$@" | sha256sum)
+  stamp=$({ declare -f jars conda "fetch_$name" && cat /dev/null "$@"; } | sha256sum)
   [ "$(cat "$cache/$name.done" 2>/dev/null)" = "$stamp" ] && return
   echo "fetching $name" >&2
   rm -rf "${cache:?}/$name"
