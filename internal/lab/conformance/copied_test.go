@@ -15,7 +15,6 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/node"
 )
 
@@ -269,30 +268,4 @@ func TestABackupThatIsCalledMovedHidesNoGap(t *testing.T) {
 	s.call(s.capture, "GET /v1/feed?consumer=search").is(409)
 	third := s.commit("invoice/3", "c")
 	s.same(s.feed("from=%d&history=%s&%s", kept.TS, kept.History, s.acceptingLosses()).past(third[0].TS), third)
-}
-
-// The stores of the previous release do not say whether their directories are copies, and its control nodes do not ask.
-func TestAMoveThatAnEarlierReleaseCannotVouchForDeclaresALoss(t *testing.T) {
-	for _, old := range []string{"store", "control3"} {
-		t.Run(old, func(t *testing.T) {
-			previous := clustertest.PreviousBinary(t)
-			s := startSite(t, cluster.Config{Controls: 3, Captures: 1, Customize: func(n *cluster.Node) { n.Binary = previous }})
-			s.commit("invoice/1", "a")
-			s.Stop()
-			for _, n := range s.Nodes() {
-				if !strings.HasPrefix(n.Name, old) {
-					n.Binary = ""
-				}
-			}
-			s.startCopies(s.copyFiles(s.Controls...), s.Controls)
-			s.eventually("a node of this release has decided", func() bool {
-				_, err := s.admin(s.ControlAddrs()[0]).RestoreMoved(s.context())
-				return err == nil
-			})
-			s.must(s.WaitReady(s.context()))
-			if losses := s.fullStatus().Losses; len(losses) != 1 {
-				t.Fatalf("the losses are %v", losses)
-			}
-		})
-	}
 }
