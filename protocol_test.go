@@ -24,6 +24,7 @@ var gated = map[string]string{}
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.
 var ofClients = []string{
+	"FeedBatch.snapshot", "FeedRequest.if_new",
 	"FeedNowResponse.recovered",
 }
 

@@ -18,6 +18,7 @@ type connection struct {
 	from        Timestamp
 	history     string // Of from.
 	newConsumer bool
+	withRows    bool
 	lostRanges  bool
 	addresses   []string
 	batches     chan Batch
@@ -74,6 +75,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 			// The first stream settles the default for the others. It has checked
 			// the history of all the keys, so they need not.
 			conn.from, conn.history, conn.newConsumer, conn.lostRanges = s.from, s.history, s.newConsumer, s.lostRanges
+			conn.withRows = s.withRows
 			req.From, req.History = new(uint64(s.from)), ""
 		}
 		streams[i] = s

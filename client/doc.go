@@ -2,7 +2,7 @@
 //
 //	c, err := client.New(client.Config{Addresses: []string{"127.0.0.1:7500"}})
 //	...
-//	r, err := c.Read(ctx, client.Options{Consumer: "dispatch"})
+//	r, err := c.Read(ctx, client.Options{Consumer: "dispatch", IfNew: client.BeginWithSnapshot})
 //	...
 //	defer r.Close()
 //	for b, err := range r.Batches(ctx) {
@@ -14,6 +14,8 @@
 //			err = c.Ack(ctx, "dispatch", b.Checkpoint.TS)
 //		}
 //	}
+//
+// The first run gets a row for each live key, and then the changes. Later runs resume from the last Ack.
 //
 // # The promise
 //

@@ -79,7 +79,7 @@ func (k Keys) encode() (*pb.FeedKeys, error) {
 // Options say what to read. The zero value is every change from now on.
 type Options struct {
 	// From asks for the changes strictly above it; write new(ts). Nil means the
-	// Consumer's acknowledged checkpoint if it has one, and otherwise now.
+	// Consumer's acknowledged checkpoint, or without a Consumer now.
 	From *Timestamp
 	// History is that of the checkpoint that From came from. With it, a cluster
 	// that does not hold everything up to From refuses with a
@@ -106,11 +106,14 @@ type Options struct {
 	// SnapshotResume resumes a rolling snapshot from the last [Progress.Resume], with the last checkpoint as From and the
 	// last row since that progress as SnapshotAfter. [Reader.History] has all of that, and is simpler to save.
 	SnapshotResume string
-	// Consumer names the reader. A name that does not exist is created at the
-	// feed's starting point, and resumes from there until its first [Client.Ack].
-	// See [Reader.NewConsumer]. A name belongs to the Keys of its first feed, and
-	// others get a [*RefusedError], so each partition needs a name of its own.
+	// Consumer names the reader. A name that does not exist gets a [*RefusedError], unless IfNew,
+	// From or a snapshot says where it begins. It is then created there, and resumes from there until
+	// its first [Client.Ack]. See [Reader.NewConsumer]. A name belongs to the Keys of its first feed,
+	// and others get a [*RefusedError], so each partition needs a name of its own.
 	Consumer string
+	// IfNew is where the Consumer begins if its name does not exist. A name that exists resumes,
+	// so the same Options serve the first start and every restart. From overrides it.
+	IfNew Beginning
 	// Sink makes Consumer the name of a program that calls [Client.ReportSink] and always
 	// gives its own From. It may then read any keys, and no other reader may use the name.
 	Sink bool
@@ -146,6 +149,9 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 	}
 	if o.From != nil {
 		req.From = new(uint64(*o.From))
+	} else if req.IfNew = string(o.IfNew); o.IfNew != "" && o.IfNew != BeginNow {
+		// One node then settles the start for all shards, and one that is too old to know IfNew refuses.
+		req.SnapshotOnly = true
 	}
 	if o.Until != nil {
 		req.Until = new(uint64(*o.Until))

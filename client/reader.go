@@ -72,10 +72,14 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 		cancel(nil)
 		return nil, err
 	}
+	if req.IfNew != "" && conn.withRows {
+		at.inSnapshot, at.roll.active = o.IfNew == BeginWithSnapshot, o.IfNew == BeginWithRolling
+	}
+	req.IfNew = "" // Later connections have a From.
 	r.from, at.tally.checkpoint, at.history = conn.from, conn.from, conn.history
 	f.lineage = at.lineage()
 	r.newConsumer, f.lineage.tally.maxEarly = conn.newConsumer, relayed.earlyChanges()
-	if r.noteLoaded != nil && (o.Snapshot || o.Rolling) {
+	if r.noteLoaded != nil && (at.inSnapshot || at.roll.active) {
 		c.unloaded.Store(o.Consumer, r.from)
 	}
 	if r.newConsumer && !o.Sink {

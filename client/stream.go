@@ -43,6 +43,8 @@ type stream struct {
 	history    string // Of from.
 	// newConsumer says that the request's consumer has acknowledged nothing.
 	newConsumer bool
+	// withRows says that a snapshot follows.
+	withRows bool
 	// lostRanges says that from lies before a loss of ranges, which the request has accepted.
 	lostRanges bool
 	grpc       grpc.ClientStream
@@ -86,7 +88,7 @@ func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (*stre
 		return nil, broken("%s did not start where it was asked to", address)
 	}
 	s.from, s.history = Timestamp(first.GetFrom()), first.GetHistory()
-	s.newConsumer, s.lostRanges = first.GetNewConsumer(), first.GetLostRanges()
+	s.newConsumer, s.withRows, s.lostRanges = first.GetNewConsumer(), first.GetSnapshot(), first.GetLostRanges()
 	return s, nil
 }
 

@@ -45,7 +45,7 @@ func BenchmarkLogsAgainstABaseline(b *testing.B) {
 // time runs one sink process over the whole backlog.
 func (l *backlog) time(b *testing.B, binary string, flags []string) {
 	cmd := exec.Command(binary, slices.Concat([]string{"sink"}, flags, []string{
-		"--name", fmt.Sprint("bench", rand.Uint32()), "--capture", strings.Join(l.CaptureAddrs(), ","), "--from", l.from.String(), "--until", l.until.String(),
+		"--name", fmt.Sprint("bench", rand.Uint32()), "--capture", strings.Join(l.CaptureAddrs(), ","), "--snapshot=false", "--from", l.from.String(), "--until", l.until.String(),
 	})...)
 	began, peakKiB := time.Now(), 0
 	p := start(b, cmd)

@@ -83,7 +83,7 @@ func (l *backlog) drain(b *testing.B, s system, flags ...string) {
 	for range b.N {
 		name := fmt.Sprint("bench", rand.Uint32())
 		cmd := exec.Command(clustertest.Binary(b), slices.Concat([]string{"sink"}, overriding(s.flags(name), flags), []string{
-			"--name", name, "--capture", strings.Join(l.CaptureAddrs(), ","), "--from", l.from.String(), "--until", l.until.String(),
+			"--name", name, "--capture", strings.Join(l.CaptureAddrs(), ","), "--snapshot=false", "--from", l.from.String(), "--until", l.until.String(),
 		})...)
 		b.StartTimer()
 		p := start(b, cmd)

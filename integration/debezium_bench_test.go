@@ -43,7 +43,7 @@ func BenchmarkDebeziumLive(b *testing.B) {
 	target, from := bench.Target{Control: l.ControlAddrs(), Capture: l.CaptureAddrs()}, l.now(b)
 	_, err := bench.Prepare(b.Context(), target, stores, ranges, io.Discard)
 	must(b, err)
-	l.rangefeed(b, slices.Concat([]string{"sink"}, k.flags(topic), strings.Fields(*liveFlags), []string{"--name", topic, "--capture", strings.Join(l.CaptureAddrs(), ","), "--from", from.String()})...)
+	l.rangefeed(b, slices.Concat([]string{"sink"}, k.flags(topic), strings.Fields(*liveFlags), []string{"--name", topic, "--capture", strings.Join(l.CaptureAddrs(), ","), "--snapshot=false", "--from", from.String()})...)
 	plan := result.Plan{Seconds: liveWarmUpSeconds + *liveSeconds, Traffic: freight.Traffic{Rate: *liveRate, Updates: true}, Generators: 1, MaxSamples: result.FileSamples}
 	load, err := bench.Join(b.Context(), target, plan)
 	must(b, err)

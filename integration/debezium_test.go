@@ -258,7 +258,7 @@ func TestStandardReadersOfDebezium(t *testing.T) {
 	}
 	// This one has no snapshot, so it begins by updating and deleting rows that its readers never saw.
 	l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String(),
-		"--name", "late", "--topic", "late", "--prefix", "invoice/", "--from", second).expectExit(t, 0, "")
+		"--name", "late", "--topic", "late", "--prefix", "invoice/", "--snapshot=false", "--from", second).expectExit(t, 0, "")
 
 	t.Run("Flink", func(t *testing.T) {
 		t.Parallel()

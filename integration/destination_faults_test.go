@@ -132,7 +132,7 @@ func TestKafkaSinkStopsIfItsTopicAndProgressAreSetBackToItsStart(t *testing.T) {
 	k, l := startKafka(t, false), startLab(t)
 	from := l.now(t).String()
 	run := func(until string) *process {
-		return l.startSink(t, k, "anew", "--topic-partitions=1", "--from", from, "--until", until)
+		return l.startSink(t, k, "anew", "--topic-partitions=1", "--snapshot=false", "--from", from, "--until", until)
 	}
 	run(from).expectExit(t, 0, "")
 	sizes := map[string]int64{"anew": k.Size("anew", 0), "anew.progress.anew.0": k.Size("anew.progress.anew.0", 0)}

@@ -71,6 +71,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [merging-shards](merging-shards.md): one checkpoint and one digest from several shards.
 - [several-prefixes](several-prefixes.md): one feed of several prefixes, as a set of spans.
 - [new-consumers](new-consumers.md): what a feed does with a name that does not exist yet.
+- [where-a-new-consumer-begins](where-a-new-consumer-begins.md): why an unknown name is refused, what `if_new` is for, and why `--from` takes a snapshot.
 
 ## Clients and sinks
 

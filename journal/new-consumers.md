@@ -23,3 +23,5 @@ one request, so retries cannot lose the news.
 
 It costs one write on control for each new name, and one read for each feed that has a name. That read was made before
 only without `from`, and it runs beside the two that every feed makes.
+
+Later, an unknown name came to be [refused unless it says where it begins](where-a-new-consumer-begins.md).

@@ -61,6 +61,9 @@ func lateTime(ts **client.Timestamp) *clusterTime {
 	return &clusterTime{optionalTimestamp: optionalTimestamp{ts}, isEnd: true}
 }
 
+// time lets settleTimes find c inside a flag that takes other values too.
+func (c *clusterTime) time() *clusterTime { return c }
+
 // Set leaves a time ago at the widest bound, so that no interval is refused before it is known.
 func (c *clusterTime) Set(text string) error {
 	switch c.ago = timeAgo(text); {
@@ -78,7 +81,8 @@ func (c *clusterTime) Set(text string) error {
 func settleTimes(cmd *cobra.Command, present func(context.Context) (client.Timestamp, error)) error {
 	var times []*clusterTime
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if c, ok := f.Value.(*clusterTime); ok && c.ago != 0 {
+		if v, ok := f.Value.(interface{ time() *clusterTime }); ok && v.time().ago != 0 {
+			c := v.time()
 			times, **c.ts = append(times, c), client.LastBefore(launched.Add(c.ago))
 		}
 	})

@@ -95,7 +95,7 @@ func TestPageFollowsAClusterThroughTrouble(t *testing.T) {
 	const hostile = "<img src=x>"
 	check(t, admin.SplitAndScatter(t.Context(), []byte(hostile), []byte("load/"), []byte("\xff")))
 	check(t, feed.Ack(t.Context(), hostile, must(feed.Now(t.Context()))))
-	reader := must(feed.Read(t.Context(), client.Options{Consumer: "search"}))
+	reader := must(feed.Read(t.Context(), client.Options{Consumer: "search", IfNew: client.BeginNow}))
 	defer reader.Close()
 
 	b := newBrowser(t)

@@ -123,7 +123,7 @@ func TestSinksShowOnThePageAndInStatus(t *testing.T) {
 	check(t, os.WriteFile(file, []byte("tables: {bids: {prefix: bid/}}"), 0o600))
 	batch := func(until string) {
 		verb("sink", "parquet", "--name", "batch", "--to", filepath.Dir(file), "--tables", file, "--dead-letter", "--capture", c.CaptureAddrs()[0],
-			"--from", sinks.from.String(), "--until", until)
+			"--snapshot=false", "--from", sinks.from.String(), "--until", until)
 	}
 	batch(sinks.from.String())
 	b.await(`[...document.querySelectorAll("#sinks tr")].filter(r => r.textContent.startsWith("batch")).map(r => r.cells[1].textContent + " " + r.querySelectorAll(".bad, .slow").length)`, "finished 0")

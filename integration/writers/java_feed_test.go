@@ -102,7 +102,7 @@ func TestJavasFeedGivesEverythingOnceThroughKilledPausedAndCutOffNodes(t *testin
 	}
 	f.must("open", l.CaptureAddrs()[1], "from="+(ts-1).String(), "until="+ts.String(), fmt.Sprintf("partition=%d/2", 1-xxhash.Sum64String("z")%2))
 	f.expect("end")
-	f.must("open", outside.FreeAddress(t)+","+l.CaptureAddrs()[0], "patient", "consumer=..")
+	f.must("open", outside.FreeAddress(t)+","+l.CaptureAddrs()[0], "patient", "consumer=..", "new=NOW")
 	f.must("ack")
 
 	other := startLab(t, kv.Sequenced, cluster.Config{Captures: 1})
@@ -199,4 +199,25 @@ func (f follower) outline() (given []string) {
 			return append(given, event)
 		}
 	}
+}
+
+func TestJavasFeedBeginsANewNameOnlyWhereItIsTold(t *testing.T) {
+	t.Parallel()
+	l, f := startLab(t, kv.Sequenced, cluster.Config{Captures: 1}), newFollower(t)
+	_, err := l.db.Write(t.Context(), kv.Write{Key: []byte("a"), Value: []byte("old")})
+	must(t, err)
+	open := "open " + l.CaptureAddrs()[0] + " consumer=billing"
+	if _, err := f.do(open); !strings.Contains(fmt.Sprint(err), "consumer_unknown") {
+		t.Fatalf("an unknown name got %v", err)
+	}
+	for range 2 { // Nothing has been acknowledged, so the row comes again.
+		f.must(open, "new=SNAPSHOT")
+		f.expect("row a 3")
+	}
+	await(t, "a checkpoint comes", func() bool { return strings.HasPrefix(f.must("next"), "checkpoint") })
+	f.must("ack")
+	ts, err := l.db.Write(t.Context(), kv.Write{Key: []byte("b")})
+	must(t, err)
+	f.must(open, "new=SNAPSHOT")
+	f.expect("change %d x62 x none", ts)
 }

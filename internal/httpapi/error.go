@@ -23,7 +23,7 @@ const (
 	CodeHistoryDiverged = "history_diverged"
 	CodeDataLost        = "data_lost"
 	CodeDeletionsDiffer = "deletions_differ"
-	// CodeConsumerUnknown refuses a feed that has no starting point, under a name that a restore may have lost.
+	// CodeConsumerUnknown refuses a feed that has no starting point, under a name that the cluster does not know.
 	CodeConsumerUnknown = "consumer_unknown"
 	CodeUnavailable     = "unavailable"
 )

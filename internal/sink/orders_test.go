@@ -50,7 +50,7 @@ func TestSnapshotThatADestinationHasNotHadIsRefusedUntilItIsSent(t *testing.T) {
 		f, m, cfg := &scriptedFeed{}, &memory{fails: never}, testConfig()
 		cfg.Snapshot = false
 		expectSuccess(t, f.run(t.Context(), m, cfg))
-		cfg.Snapshot = true // As by default, once --from is left out.
+		cfg.Snapshot = true // As by default.
 		expectSuccess(t, f.run(t.Context(), m, cfg))
 		cfg.SnapshotDemanded = true
 		expectRefusal(t, f.run(t.Context(), m, cfg), "--resend test")

@@ -210,7 +210,7 @@ type FeedRequest struct {
 	// The encoding of changes that the client reads. Must be 1.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Changes strictly above this. Default: the consumer's acknowledged
-	// checkpoint, or else a fresh timestamp.
+	// checkpoint, or without a consumer a fresh timestamp.
 	From *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// End after a checkpoint of exactly this timestamp.
 	Until *uint64   `protobuf:"varint,3,opt,name=until,proto3,oneof" json:"until,omitempty"`
@@ -221,9 +221,10 @@ type FeedRequest struct {
 	Snapshot bool `protobuf:"varint,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Resumes a snapshot: only rows above this key. Needs from.
 	SnapshotAfter []byte `protobuf:"bytes,8,opt,name=snapshot_after,json=snapshotAfter,proto3" json:"snapshot_after,omitempty"`
-	// End after the snapshot's checkpoint.
+	// End after the snapshot's checkpoint, or at once if if_new has given no snapshot.
 	SnapshotOnly bool `protobuf:"varint,9,opt,name=snapshot_only,json=snapshotOnly,proto3" json:"snapshot_only,omitempty"`
-	// A name that does not exist is created at the feed's starting point.
+	// A name that does not exist is created at the feed's starting point. It is refused
+	// with consumer_unknown unless from, snapshot, rolling or if_new says where that is.
 	Consumer string `protobuf:"bytes,10,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	// Only the changes of this shard, which must be the node's own. Without it
 	// the node merges from other shards as needed. If the keys span shards, the
@@ -247,7 +248,10 @@ type FeedRequest struct {
 	// last row received since that progress and since the last checkpoint, if there is one.
 	SnapshotResume string `protobuf:"bytes,43,opt,name=snapshot_resume,json=snapshotResume,proto3" json:"snapshot_resume,omitempty"`
 	// The caller can parse the history of a checkpoint that follows a named snapshot.
-	KnowsLoaded   bool `protobuf:"varint,160,opt,name=knows_loaded,json=knowsLoaded,proto3" json:"knows_loaded,omitempty"`
+	KnowsLoaded bool `protobuf:"varint,160,opt,name=knows_loaded,json=knowsLoaded,proto3" json:"knows_loaded,omitempty"`
+	// Without from, where the consumer begins if its name does not exist: "snapshot", "rolling", "now" or a timestamp.
+	// Set snapshot_only with it, and a node too old to know this field refuses the request, where it would otherwise begin now.
+	IfNew         string `protobuf:"bytes,44,opt,name=if_new,json=ifNew,proto3" json:"if_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +412,13 @@ func (x *FeedRequest) GetKnowsLoaded() bool {
 	return false
 }
 
+func (x *FeedRequest) GetIfNew() string {
+	if x != nil {
+		return x.IfNew
+	}
+	return ""
+}
+
 // A FeedBatch's parts are in the order of its fields.
 //
 // A block is a run of records, each after its length in 4 bytes. A record is
@@ -430,6 +441,8 @@ type FeedBatch struct {
 	End bool `protobuf:"varint,8,opt,name=end,proto3" json:"end,omitempty"`
 	// With from: the request's consumer has acknowledged nothing yet.
 	NewConsumer bool `protobuf:"varint,9,opt,name=new_consumer,json=newConsumer,proto3" json:"new_consumer,omitempty"`
+	// With from: a snapshot follows.
+	Snapshot bool `protobuf:"varint,22,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// With from: it lies before a loss of ranges, so changes that earlier streams sent above it may not come again.
 	LostRanges bool `protobuf:"varint,21,opt,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	// The history of from. It comes with from, and again with a snapshot's rows,
@@ -528,6 +541,13 @@ func (x *FeedBatch) GetEnd() bool {
 func (x *FeedBatch) GetNewConsumer() bool {
 	if x != nil {
 		return x.NewConsumer
+	}
+	return false
+}
+
+func (x *FeedBatch) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
 	}
 	return false
 }
@@ -1826,7 +1846,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xed\x04\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\x84\x05\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1847,11 +1867,12 @@ const file_feed_proto_rawDesc = "" +
 	"acceptLoss\x12\x18\n" +
 	"\arolling\x18* \x01(\bR\arolling\x12'\n" +
 	"\x0fsnapshot_resume\x18+ \x01(\tR\x0esnapshotResume\x12\"\n" +
-	"\fknows_loaded\x18\xa0\x01 \x01(\bR\vknowsLoadedB\a\n" +
+	"\fknows_loaded\x18\xa0\x01 \x01(\bR\vknowsLoaded\x12\x15\n" +
+	"\x06if_new\x18, \x01(\tR\x05ifNewB\a\n" +
 	"\x05_fromB\b\n" +
 	"\x06_untilB\f\n" +
 	"\n" +
-	"_deletions\"\x94\x03\n" +
+	"_deletions\"\xb0\x03\n" +
 	"\tFeedBatch\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x126\n" +
@@ -1863,7 +1884,8 @@ const file_feed_proto_rawDesc = "" +
 	"checkpoint\x129\n" +
 	"\theartbeat\x18\a \x01(\v2\x1b.rangefeed.v1.FeedHeartbeatR\theartbeat\x12\x10\n" +
 	"\x03end\x18\b \x01(\bR\x03end\x12!\n" +
-	"\fnew_consumer\x18\t \x01(\bR\vnewConsumer\x12\x1f\n" +
+	"\fnew_consumer\x18\t \x01(\bR\vnewConsumer\x12\x1a\n" +
+	"\bsnapshot\x18\x16 \x01(\bR\bsnapshot\x12\x1f\n" +
 	"\vlost_ranges\x18\x15 \x01(\bR\n" +
 	"lostRanges\x12\x18\n" +
 	"\ahistory\x18\x14 \x01(\tR\ahistoryB\a\n" +

@@ -32,6 +32,7 @@ public final class Follow {
         case "patient" -> builder.giveUpAfter(Duration.ofMillis(Long.MAX_VALUE));
         case "prefix" -> builder.prefix(option[1]);
         case "consumer" -> builder.consumer(option[1]);
+        case "new" -> builder.ifNew(Feed.Beginning.valueOf(option[1]));
         case "until" -> builder.until(Long.parseLong(option[1]));
         case "from" -> builder.from(Long.parseLong(option[1]));
         case "position" -> builder.from(new Position(Long.parseLong(option[1]), option[2]));

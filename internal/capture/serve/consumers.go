@@ -43,7 +43,7 @@ func (s *Server) askAbout(ctx context.Context, name string, ask func(context.Con
 	return s.askControl(ctx, func(ctx context.Context) error {
 		err := ask(ctx)
 		if errors.Is(err, uplink.ErrNoConsumer) {
-			return httpapi.NotFound("there is no consumer named %q; its first feed or ack creates it", name)
+			return httpapi.NotFound("there is no consumer named %q; an ack creates it, or a feed that says where it begins", name)
 		}
 		return err
 	})

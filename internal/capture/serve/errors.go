@@ -37,8 +37,15 @@ func nameTaken(message string) *httpapi.Error {
 	return httpapi.Errorf(http.StatusConflict, pb.SinkNameTaken, "%s", message)
 }
 
-// consumerUnknown refuses to start at the present under a name whose place a restore may have lost.
+// consumerUnknown refuses to guess where a name begins.
 func consumerUnknown(name string) *httpapi.Error {
+	return httpapi.Errorf(http.StatusConflict, httpapi.CodeConsumerUnknown, "there is no consumer named %q. Check the spelling against `rangefeed consumer list`. "+
+		"If the name is new, say where it begins: add if_new=snapshot, if_new=now or if_new=TIMESTAMP (--if-new in tail, IfNew in Go, ifNew in Java), "+
+		"which later starts ignore", name)
+}
+
+// consumerMayBeLost refuses to start at the present under a name whose place a restore may have lost.
+func consumerMayBeLost(name string) *httpapi.Error {
 	return httpapi.Errorf(http.StatusConflict, httpapi.CodeConsumerUnknown, "this cluster was restored, and has no consumer named %q: if the restore lost it, "+
 		"a start at the present would skip changes. Ask for a snapshot, give a from, or first acknowledge the name at the timestamp where it should start", name)
 }

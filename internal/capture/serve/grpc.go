@@ -79,6 +79,11 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 	if m.Until != nil {
 		r.Until = timestamp.TS(m.GetUntil())
 	}
+	if m.GetIfNew() != "" {
+		if r.ifNew, err = parseIfNew(m.GetIfNew()); err != nil {
+			return grpcError(httpapi.BadRequest("%v", err))
+		}
+	}
 	if m.GetKeyOrder() {
 		r.Order = cursor.ByKey
 	}
@@ -95,7 +100,7 @@ type grpcWire struct {
 }
 
 func (w grpcWire) begin(r *request, history string) error {
-	return w.stream.Send(&pb.FeedBatch{From: new(uint64(r.From)), History: history, NewConsumer: r.newConsumer, LostRanges: r.lostRanges})
+	return w.stream.Send(&pb.FeedBatch{From: new(uint64(r.From)), History: history, NewConsumer: r.newConsumer, Snapshot: r.snapshot, LostRanges: r.lostRanges})
 }
 
 func (w grpcWire) send(b client.Batch) error {

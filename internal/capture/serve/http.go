@@ -56,6 +56,12 @@ func parseQuery(r *http.Request) (request, error) {
 	if req.consumer, given = p.String("consumer"); given && req.consumer == "" {
 		p.Fail("consumer must not be empty")
 	}
+	if text, given := p.String("if_new"); given {
+		var err error
+		if req.ifNew, err = parseIfNew(text); err != nil {
+			p.Fail("%v", err)
+		}
+	}
 	if req.deletions = deletionsOf(p); req.deletions != nil && req.consumer == "" {
 		p.Fail("deletions needs a consumer")
 	}
@@ -123,6 +129,9 @@ func (h *httpWire) begin(r *request, history string) error {
 	h.w.Header().Set("Rangefeed-History", history)
 	if r.newConsumer {
 		h.w.Header().Set("Rangefeed-New-Consumer", "true")
+	}
+	if r.snapshot {
+		h.w.Header().Set("Rangefeed-Snapshot", "true")
 	}
 	if r.lostRanges {
 		h.w.Header().Set("Rangefeed-Lost-Ranges", "true")

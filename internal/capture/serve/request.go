@@ -39,6 +39,7 @@ type request struct {
 	rolling        bool // The kind of snapshot.
 	snapshotResume string
 	consumer       string
+	ifNew          ifNew
 	sink           bool
 	deletions      *uint64
 	acceptLoss     []string
@@ -115,7 +116,11 @@ func (r *request) check() error {
 		return errDamagedResume
 	case r.kept && r.shard.Of != 0:
 		return httpapi.BadRequest("kept counts the stores' changes, so it excludes shard")
-	case r.snapshotOnly && !r.snapshot, r.snapshot && r.shard.Of != 0:
+	case r.ifNew.given() && r.consumer == "":
+		return httpapi.BadRequest("if_new needs a consumer")
+	case r.ifNew.given() && r.snapshot && !r.hasFrom:
+		return httpapi.BadRequest("snapshot is for every start and if_new for the first, so give only one of them")
+	case r.snapshotOnly && !r.snapshot && !r.ifNew.given(), (r.snapshot || r.ifNew.snapshot) && r.shard.Of != 0:
 		return httpapi.BadRequest("snapshot_only needs snapshot, and shard excludes it")
 	}
 	if r.consumer != "" {
@@ -178,6 +183,10 @@ func (s *Server) settle(ctx context.Context, r *request) error {
 func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	var now, horizon timestamp.TS
 	var hold *pb.Hold
+	var mayBeLost bool
+	if !r.hasFrom && r.ifNew.from != nil {
+		r.From = *r.ifNew.from // Unless the name turns out to exist.
+	}
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		// In this order, so that a default from is never below the horizon.
@@ -189,9 +198,7 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	if r.consumer != "" {
 		g.Go(func() (err error) {
 			hold, err = s.cfg.Control.Consumer(gctx, r.consumer)
-			if errors.Is(err, uplink.ErrConsumerMayBeLost) && !r.hasFrom && !r.snapshot {
-				return consumerUnknown(r.consumer)
-			}
+			mayBeLost = errors.Is(err, uplink.ErrConsumerMayBeLost)
 			if errors.Is(err, uplink.ErrNoConsumer) {
 				return nil
 			}
@@ -201,9 +208,13 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	if err := g.Wait(); err != nil {
 		return err
 	}
+	if err := r.chooseBeginning(hold, mayBeLost); err != nil {
+		return err
+	}
+	givenFrom := r.hasFrom || hold == nil && r.ifNew.from != nil
 	switch {
-	case r.hasFrom:
-	case hold != nil && (timestamp.TS(hold.Ts) >= horizon || !r.snapshot):
+	case givenFrom:
+	case hold != nil && (timestamp.TS(hold.Ts) >= horizon || !r.snapshot || r.ifNew.snapshot):
 		r.From = timestamp.TS(hold.Ts)
 	default:
 		// Also for a consumer that fell behind the horizon, and has come back
@@ -226,6 +237,8 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	switch {
 	case r.hasFrom && r.From > now:
 		return httpapi.BadRequest("from (%s) is ahead of the oracle (%s)", r.From, now)
+	case givenFrom && r.From > now:
+		return httpapi.BadRequest("if_new (%s) is ahead of the oracle (%s)", r.From, now)
 	case r.Until < r.From:
 		return httpapi.BadRequest("until (%s) is below from, which defaults to %s; give a from to read the past", r.Until, r.From)
 	case r.From < horizon && !r.kept:

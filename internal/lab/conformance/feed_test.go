@@ -256,7 +256,7 @@ func testConsumers(s site) {
 	a, b := s.commit("c/1", "1"), s.commit("c/2", "2")
 	at, bt, other := a[0].TS, b[0].TS, s.CaptureAddrs()[1]
 	s.call(other, "GET /v1/consumers/billing").names(404, "billing")
-	if f := s.feed("consumer=billing"); f.from <= bt {
+	if f := s.feed("consumer=billing&if_new=now"); f.from <= bt {
 		s.Fatalf("a consumer that has acknowledged nothing starts at %d", f.from)
 	}
 	s.call(other, `POST /v1/consumers/billing/ack {"ts":"%d"}`, at).is(200)
@@ -286,11 +286,11 @@ func testConsumers(s site) {
 func testNewConsumers(s site) {
 	isNew := func(f *stream) bool { return f.resp.Header.Get("Rangefeed-New-Consumer") == "true" }
 	earlier := s.commit("n/0", "before it began")
-	s.request(s.capture, "HEAD /v1/feed?consumer=dispatch", "")
-	s.call(s.capture, "GET /v1/feed?consumer=dispatch&until=1").is(400)
+	s.request(s.capture, "HEAD /v1/feed?consumer=dispatch&if_new=now", "")
+	s.call(s.capture, "GET /v1/feed?consumer=dispatch&if_new=now&until=1").is(400)
 	s.call(s.capture, "GET /v1/consumers/dispatch").is(404)
 
-	first := s.feed("consumer=dispatch")
+	first := s.feed("consumer=dispatch&if_new=now")
 	first.resp.Body.Close()
 	want := s.commit("n/1", "while it was down")
 	s.capture = s.CaptureAddrs()[1]
@@ -342,6 +342,7 @@ func testBadParameters(s site) {
 		"partition=", "partition=1", "partition=0/0", "partition=2/2", "partition=-1/2", "partition=a/b", "partition=0/2/3", "partition=0/99999999999",
 		"order=", "order=time", "order=KEY", "before=", "before=yes", "snapshot=1", "snapshot_after=a",
 		"consumer=", "consumer=%00", "consumer=" + strings.Repeat("n", 201), "From=1", "limit=1",
+		"if_new=now", "if_new=&consumer=c", "if_new=soon&consumer=c", "if_new=now&consumer=c&snapshot=true", "if_new=2999-01-01T00:00:00Z&consumer=c",
 	} {
 		name, _, _ := strings.Cut(query, "=")
 		s.call(s.capture, "GET /v1/feed?%s", query).names(400, strings.TrimSuffix(name, "_base64"))

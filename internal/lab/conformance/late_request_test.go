@@ -212,7 +212,7 @@ func TestARequestOverHTTPMayNameTheCountOfDeletions(t *testing.T) {
 // A node that merges shards asks them for the feed again, by itself and at any time, and may not have noticed that its reader has left.
 func TestAMergedFeedDoesNotBringItsConsumerBack(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 2, Shards: 2})
-	f := s.feed("consumer=billing&deletions=0")
+	f := s.feed("consumer=billing&if_new=now&deletions=0")
 	f.past(s.now())
 	s.call(s.capture, "DELETE /v1/consumers/billing?deletions=0").is(200)
 	s.Captures[1].Kill()

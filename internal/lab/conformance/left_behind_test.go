@@ -28,7 +28,7 @@ func TestALookUnderItsNameDoesNotEndTheGraceOfAConsumerThatIsReadingOn(t *testin
 		return s.call(s.capture, `POST /v1/consumers/c/ack {"ts":"%d"}`, s.now()).status == 200
 	})
 	forced := s.now()
-	s.feed("consumer=c")
+	s.feed("consumer=c&if_new=now")
 	s.eventually("control knows that it has read on", func() bool {
 		captures := decode[struct{ Captures []adminapi.Capture }](s.call(s.control, "GET /v1/status")).Captures
 		return len(captures) == 1 && len(captures[0].Readers) == 1 && uint64(captures[0].Readers[0].Checkpoint) > uint64(forced)

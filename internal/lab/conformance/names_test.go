@@ -28,7 +28,7 @@ func TestANameHasOneOwner(t *testing.T) {
 	}
 
 	s.run("one set of keys", func(s site) {
-		at := s.feed("consumer=dispatch&prefix=load/&prefix=bid/&partition=0/2").from
+		at := s.feed("consumer=dispatch&if_new=now&prefix=load/&prefix=bid/&partition=0/2").from
 		for _, acknowledged := range []bool{false, true} {
 			if acknowledged {
 				at = s.now()
@@ -42,12 +42,12 @@ func TestANameHasOneOwner(t *testing.T) {
 			}
 		}
 		s.call(s.capture, "DELETE /v1/consumers/dispatch").is(200)
-		s.feed("consumer=dispatch&partition=1/2&deletions=1")
+		s.feed("consumer=dispatch&partition=1/2&if_new=now&deletions=1")
 	})
 
 	s.run("a name that only an acknowledgement has made is its first feed's", func(s site) {
 		s.must(feed.Ack(t.Context(), "search", must(feed.Now(t.Context()))))
-		s.must(read(client.Options{Consumer: "search", Keys: client.Keys{Prefix: []byte("load/")}}))
+		s.must(read(client.Options{Consumer: "search", IfNew: client.BeginNow, Keys: client.Keys{Prefix: []byte("load/")}}))
 		s.feed("consumer=search&start=load/&end=load0")
 		taken(s, "all keys", read(client.Options{Consumer: "search"}))
 	})
@@ -59,7 +59,7 @@ func TestANameHasOneOwner(t *testing.T) {
 				Name: name, Process: "1", Sequence: 1, State: client.SinkRunning, Intervals: map[string]time.Duration{name + ".periods": time.Hour},
 			})
 		}
-		s.must(read(client.Options{Consumer: "reader"}))
+		s.must(read(client.Options{Consumer: "reader", IfNew: client.BeginNow}))
 		taken(s, "a sink's feed", read(client.Options{Consumer: "reader", From: &now, Sink: true}))
 		taken(s, "a sink's report", report("reader"))
 
@@ -73,7 +73,7 @@ func TestANameHasOneOwner(t *testing.T) {
 		s.must(read(client.Options{Consumer: "earlier", From: &now}))
 		s.must(read(client.Options{Consumer: "earlier", From: &now, Keys: client.Keys{Prefix: []byte("load/")}}))
 		taken(s, "a reader of an earlier sink's name", read(client.Options{Consumer: "earlier"}))
-		taken(s, "a reader of its periods' name", read(client.Options{Consumer: "earlier.periods"}))
+		taken(s, "a reader of its periods' name", read(client.Options{Consumer: "earlier.periods", IfNew: client.BeginNow}))
 		s.must(read(client.Options{Consumer: "earlier", From: &now, Sink: true}))
 	})
 }
@@ -103,7 +103,7 @@ func TestASnapshotUnderANameThatWasLeftBehindIsHeld(t *testing.T) {
 
 func TestAnOpenFeedOutlivesItsNameThroughARestartOfControl(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
-	f := s.feed("consumer=billing&deletions=0")
+	f := s.feed("consumer=billing&if_new=now&deletions=0")
 	s.call(s.capture, "DELETE /v1/consumers/billing?deletions=0").is(200)
 	for _, n := range s.Controls {
 		n.Kill()

@@ -16,7 +16,7 @@ public final class Bookings {
   public static void main(String[] args) throws Exception {
     boolean tls = args.length > 3;
     try (Database db = Database.connect(args[0], tls ? Path.of(args[3]) : null);
-        Feed feed = Feed.at(args[1]).certs(tls ? Path.of(args[4]) : null).prefix("load/").consumer("bookings").open()) {
+        Feed feed = Feed.at(args[1]).certs(tls ? Path.of(args[4]) : null).prefix("load/").consumer("bookings").ifNew(Feed.Beginning.NOW).open()) {
       long booked = db.update(txn -> {
         ByteString count = txn.get(COUNT);
         txn.put(COUNT, copyFromUtf8(Long.toString(count == null ? 1 : Long.parseLong(count.toStringUtf8()) + 1)));

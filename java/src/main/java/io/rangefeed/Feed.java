@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.tikv.shade.com.google.protobuf.ByteString;
@@ -26,6 +27,14 @@ import org.tikv.shade.com.google.protobuf.ByteString;
  * <p>It is for one thread. To stop it from another, interrupt that thread.
  */
 public final class Feed implements AutoCloseable {
+  /** Where a new consumer begins. */
+  public enum Beginning {
+    /** With a row for each live key. A consumer that is restarted before it has acknowledged the snapshot gets the rows again. */
+    SNAPSHOT,
+    /** With the changes from now on. A restored cluster refuses this, since it may have lost the name. */
+    NOW
+  }
+
   /** Says what to read. With nothing set, that is all keys from now on. */
   public static final class Builder {
     private final List<String> addresses;
@@ -66,9 +75,22 @@ public final class Feed implements AutoCloseable {
       return set("partition", index + "/" + count);
     }
 
-    /** Reads under a name, whose last acknowledgement is the default start. A name that does not exist is created where the feed starts. */
+    /**
+     * Reads under a name, whose last acknowledgement is the default start. A name that does not exist is refused,
+     * unless {@code ifNew}, {@code from} or {@code snapshot} says where it begins.
+     */
     public Builder consumer(String name) {
       return set("consumer", name);
+    }
+
+    /** Says where the consumer begins if its name does not exist. One that exists resumes, so the same call serves every start. */
+    public Builder ifNew(Beginning beginning) {
+      return set("if_new", beginning.name().toLowerCase(Locale.ROOT));
+    }
+
+    /** Has the consumer begin with the changes above a timestamp, if its name does not exist. */
+    public Builder ifNew(long ts) {
+      return set("if_new", Long.toString(ts));
     }
 
     /** Reads the changes above a position. A cluster that does not hold everything up to there refuses it. */
@@ -239,7 +261,8 @@ public final class Feed implements AutoCloseable {
   private void begin() throws IOException {
     lines.fill();
     Position start = new Position(Long.parseLong(lines.header("Rangefeed-From")), lines.header("Rangefeed-History"));
-    lineage = new Lineage(start, query.containsKey("snapshot"));
+    lineage = new Lineage(start, query.containsKey("snapshot") || lines.has("Rangefeed-Snapshot"));
+    query.remove("if_new");
     position = lineage.inSnapshot ? null : start;
   }
 

@@ -27,6 +27,10 @@ final class Lines implements AutoCloseable {
     return value;
   }
 
+  boolean has(String header) {
+    return reply.getHeaderField(header) != null;
+  }
+
   /** Waits for some of the body. Only that shows that the headers were not cut short. */
   void fill() throws IOException {
     if (at == filled) {
