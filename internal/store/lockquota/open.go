@@ -107,7 +107,7 @@ func (q *Quota) reviewOpen(fence timestamp.TS, now time.Duration) {
 
 // AdmitOpen is like [Quota.AdmitSize], for the number of open transactions. It must be asked first.
 func (q *Quota) AdmitOpen(e *txn.Effects, t *txn.Table, w txn.Writer) *kvrpcpb.PrewriteResponse {
-	if e.Questions > 0 && q.questions+e.Questions > maxQuestions {
+	if e.Questions > 0 && q.questions+q.questionsInFlight+e.Questions > maxQuestions {
 		return txn.Unavailable()
 	}
 	if w == 0 || q.Open+len(q.inFlightOf) < q.crowdSize() {

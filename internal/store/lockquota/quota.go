@@ -47,18 +47,15 @@ const (
 type Quota struct {
 	// Limit is the most that one transaction may lock in one range.
 	Limit txn.Size
-	// Held is the size of all the store's tables, and Open counts their holders. See [Quota.Count].
-	Held txn.Size
-	Open int
+	Totals
 
 	tables Tables
 	open   openLimit
-	// questions is the sum of [txn.Table.Questions], with those in flight.
-	questions int
 
 	// These are the locks that are proposed and not yet applied.
-	inFlight   txn.Size
-	inFlightOf map[timestamp.TS]txn.Size
+	inFlight          txn.Size
+	inFlightOf        map[timestamp.TS]txn.Size
+	questionsInFlight int
 
 	debts map[txn.Writer]*debt
 	last  lastReserve
@@ -80,13 +77,22 @@ func New(limit txn.Size, tables Tables, silent func(primary string) bool) *Quota
 	return &Quota{Limit: limit, tables: tables, open: openLimit{silent: silent}}
 }
 
+// Totals are the sums over the store's tables, and nothing else, so that they can be counted afresh from zero.
+type Totals struct {
+	// Held is the size of the tables, and Open counts their holders.
+	Held txn.Size
+	Open int
+	// questions is the sum of [txn.Table.Questions].
+	questions int
+}
+
 // Count adds a table's locks to the store's totals, or with a sign of -1 takes them out.
 // The caller does the one after each change to a table, and the other before it.
-func (q *Quota) Count(t *txn.Table, sign int) {
-	q.Held.Keys += sign * t.Size().Keys
-	q.Held.Bytes += sign * t.Size().Bytes
-	q.Open += sign * len(t.Holders())
-	q.questions += sign * t.Questions()
+func (s *Totals) Count(t *txn.Table, sign int) {
+	s.Held.Keys += sign * t.Size().Keys
+	s.Held.Bytes += sign * t.Size().Bytes
+	s.Open += sign * len(t.Holders())
+	s.questions += sign * t.Questions()
 }
 
 // A census is what the last call of Review found.
@@ -136,9 +142,9 @@ func (q *Quota) SetInFlight(e *txn.Effects, inFlight bool) {
 		return
 	}
 	if !inFlight {
-		size, q.questions = txn.Size{}.Minus(size), q.questions-e.Questions
+		size, q.questionsInFlight = txn.Size{}.Minus(size), q.questionsInFlight-e.Questions
 	} else {
-		q.questions += e.Questions
+		q.questionsInFlight += e.Questions
 	}
 	if q.inFlightOf == nil {
 		q.inFlightOf = map[timestamp.TS]txn.Size{}

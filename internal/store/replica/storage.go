@@ -199,7 +199,7 @@ func (st *storage) countLocks(t *txn.Table, sign int) {
 
 // recountLocks corrects the totals for the replicas that have gone.
 func (st *storage) recountLocks() {
-	st.quota.Held, st.quota.Open, st.unsavedLocks = txn.Size{}, 0, 0
+	st.quota.Totals, st.unsavedLocks = lockquota.Totals{}, 0
 	st.replicas.each(func(r *replica) { st.countLocks(r.table, 1) })
 }
 
