@@ -113,6 +113,12 @@ func (m *Mover) Rest(left map[uint64]time.Duration) {
 	})
 }
 
+// WhyNoRepair does [placement.Planner.WhyNoRepair].
+func (m *Mover) WhyNoRepair() (why string) {
+	m.plan(func(p *placement.Planner, _ *directory.Directory) { why = p.WhyNoRepair() })
+	return why
+}
+
 // PauseBalance keeps the balancer from starting anything for balanceQuiet.
 func (m *Mover) PauseBalance() {
 	m.mu.Lock()
