@@ -133,6 +133,8 @@ func Propose(samples []*Sample, destinations ...Destination) []byte {
 			}
 			if c.Type.Scale > maxProposedScale {
 				note = " # A few values have long fractions, as after arithmetic in floats."
+			} else if c.Type.InUTC {
+				note = " # These times have no zone. Unless they are in UTC, make the column text."
 			}
 			out = fmt.Appendf(out, "      %s: %s%s\n", c.Name, scalar(definition), note)
 		}

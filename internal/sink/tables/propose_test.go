@@ -119,6 +119,12 @@ var proposedTypes = map[string]string{
 	`1798761600123456789`:                              "bigint",
 	`"2027-01-01T04:00:00.123456000+01:00"`:            "timestamp",
 	`"2027-01-01T04:00:00.123456789Z"`:                 "text",
+	`"2027-01-01T04:00:00+01" "2027-01-01T04:00:00Z"`:  "timestamp",
+	`"2027-01-01T04:00:00.5"`:                          "timestamp(utc)",
+	`"t" "f"`:                                          "boolean",
+	`"True" "FALSE"`:                                   "boolean",
+	`"m" "f"`:                                          "text",
+	`"1" "0"`:                                          "text",
 	`"2016-12-31T23:59:60Z"`:                           "text",
 }
 
@@ -147,7 +153,14 @@ func proposeFor(t *testing.T, fields []string) Type {
 			same = want.Cmp(kept) == 0
 		case proposed.Kind == TimestampKind:
 			want, err := time.Parse(time.RFC3339Nano, strings.ToUpper(text))
+			for _, zone := range []string{"Z07", "Z0700", "Z07:00:00", "UTC", ""} {
+				if err != nil && (zone != "" || proposed.InUTC) {
+					want, err = time.Parse("2006-01-02T15:04:05"+zone, strings.ToUpper(text))
+				}
+			}
 			same = err == nil && want.Equal(time.UnixMicro(v.Int))
+		case proposed.Kind == BooleanKind:
+			same = text != "" && strings.HasPrefix(got, strings.ToLower(text))
 		case isString:
 			same = got == text
 		default:

@@ -73,6 +73,7 @@ func (s *shape) addScalar(raw []byte) {
 	for _, kind := range []Kind{TextKind, BigintKind, DoubleKind, BooleanKind, TimestampKind, DateKind} {
 		try(Type{Kind: kind})
 	}
+	try(Type{Kind: TimestampKind, InUTC: true})
 	text, quoted := scalarText(raw)
 	if quoted {
 		s.strings++
@@ -105,7 +106,7 @@ func scalarText(raw []byte) (text []byte, quoted bool) {
 var inexactTime = regexp.MustCompile(`:\d\d:60|[.,]\d{6}0*[1-9]`)
 
 // keeps reports whether a column of this type would hold a scalar unaltered: a time with its
-// instant, any other string with its spelling, and a bare number with its value.
+// instant or else its clock, a word for a boolean with its truth, any other string with its spelling, and a bare number with its value.
 func (t Type) keeps(raw []byte) bool {
 	v, err := t.fromJSON(raw)
 	if err != nil {
@@ -119,6 +120,8 @@ func (t Type) keeps(raw []byte) bool {
 		return string(n.shortest()) == strconv.FormatInt(v.Int, 10)
 	case t.Kind == TimestampKind:
 		return !inexactTime.Match(text)
+	case t.Kind == BooleanKind:
+		return !isNumber
 	case isNumber && !quoted:
 		stored, _ := splitNumber(t.AppendText(nil, v))
 		return bytes.Equal(stored.shortest(), n.shortest())
@@ -143,7 +146,7 @@ func (s *shape) propose(name string) Type {
 	if s.objects+s.arrays > 0 || s.scalars == 0 {
 		return Type{Kind: JSONKind}
 	}
-	wanted := []Type{{Kind: BooleanKind}, {Kind: TimestampKind}, {Kind: DateKind}}
+	wanted := []Type{{Kind: BooleanKind}, {Kind: TimestampKind}, {Kind: TimestampKind, InUTC: true}, {Kind: DateKind}}
 	if timeName.MatchString(name) {
 		for unit := range microDigits { // A number counts for only one of them.
 			wanted = append(wanted, Type{Kind: TimestampKind, Epoch: unit})

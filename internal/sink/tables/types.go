@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -38,6 +37,8 @@ type Type struct {
 	// Epoch is the unit in which a timestamp may be given as a number since 1970, or empty.
 	// It is never guessed, since a wrong guess would still give a time.
 	Epoch string
+	// InUTC lets a timestamp be given without a zone. That is never assumed either.
+	InUTC bool
 }
 
 // A Value is one column of one row. The column's Kind says which field is set.
@@ -78,9 +79,12 @@ func parseType(text string) (Type, error) {
 			return Type{Kind: TimestampKind, Epoch: unit}, nil
 		}
 	}
+	if t := (Type{Kind: TimestampKind, InUTC: true}); text == t.String() {
+		return t, nil
+	}
 	kind := Kind(slices.Index(kindNames, text))
 	if kind < 0 || kind == DecimalKind {
-		return Type{}, fmt.Errorf("the type is %q, and must be text, bigint, double, decimal(DIGITS,SCALE), boolean, timestamp, timestamp(s|ms|us|ns), date or json", text)
+		return Type{}, fmt.Errorf("the type is %q, and must be text, bigint, double, decimal(DIGITS,SCALE), boolean, timestamp, timestamp(s|ms|us|ns|utc), date or json", text)
 	}
 	return Type{Kind: kind}, nil
 }
@@ -91,6 +95,9 @@ func (t Type) String() string {
 	}
 	if t.Epoch != "" {
 		return "timestamp(" + t.Epoch + ")"
+	}
+	if t.InUTC {
+		return "timestamp(utc)"
 	}
 	return kindNames[t.Kind]
 }
@@ -109,6 +116,9 @@ func (t Type) fromJSON(raw []byte) (Value, error) {
 		return Value{}, fmt.Errorf("%s is not a single %s", excerpt(raw), t)
 	case raw[0] == '"':
 		text = unquote(raw)
+		if truth, ok := exportedBooleans[string(text)]; ok && t.Kind == BooleanKind {
+			text = strconv.AppendBool(nil, truth)
+		}
 	case t.Kind == TextKind && raw[0] != 't' && raw[0] != 'f':
 		var ok bool
 		if text, ok = plainNumber(raw); !ok {
@@ -152,11 +162,7 @@ func (t Type) fromText(text []byte) (Value, error) {
 		if n, isNumber := splitNumber(text); isNumber {
 			return t.fromEpoch(n)
 		}
-		at, err := parseTime(string(text))
-		if err != nil {
-			return Value{}, errors.New("is not an RFC 3339 time, such as 2027-01-01T04:00:00Z")
-		}
-		return Value{Int: at.UnixMicro()}, nil
+		return t.fromTime(string(text))
 	case DateKind:
 		at, err := time.Parse(time.DateOnly, string(text))
 		if err != nil {
@@ -166,20 +172,6 @@ func (t Type) fromText(text []byte) (Value, error) {
 	default:
 		return Value{Bytes: text}, nil
 	}
-}
-
-// parseTime also takes what RFC 3339 allows and Go does not: a small t or z, and a leap second,
-// which counts as the first second of the next minute.
-func parseTime(text string) (time.Time, error) {
-	const seconds = len("2006-01-02T15:04")
-	text = strings.ToUpper(text)
-	if len(text) > seconds && strings.HasPrefix(text[seconds:], ":60") {
-		at, err := time.Parse(time.RFC3339Nano, text[:seconds]+":59"+text[seconds+len(":60"):])
-		if hour, minute, _ := at.UTC().Clock(); err == nil && hour == 23 && minute == 59 {
-			return at.Add(time.Second), nil
-		}
-	}
-	return time.Parse(time.RFC3339Nano, text)
 }
 
 // fromEpoch drops what is finer than a microsecond, as is done for RFC 3339.

@@ -124,6 +124,8 @@ func besideBoolean(v, other any) any {
 	text, _ := v.(string)
 	if _, ok := other.(bool); ok && (strings.EqualFold(text, "true") || strings.EqualFold(text, "false")) {
 		return strings.EqualFold(text, "true")
+	} else if truth, exported := exportedBooleans[text]; ok && exported {
+		return truth
 	}
 	return v
 }

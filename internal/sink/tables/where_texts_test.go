@@ -3,12 +3,13 @@ package tables
 import "testing"
 
 func TestWhereReadsATextAsItSeemsOrRefusesTheRow(t *testing.T) {
-	const value = `{"tags":"private","ref":"Ö-2","list":["a","b"]}`
+	const value = `{"tags":"private","ref":"Ö-2","list":["a","b"],"paid":"t","late":"f"}`
 	yes, no, unlike, noArray := value, "", withheldPrefix+errUnlikeTexts.Error(), withheldPrefix+errTextForArray.Error()
 	versions := withheldPrefix + errUnlikeVersions.Error()
 	for condition, want := range map[string]string{
 		`"1,200.00" >= "500.00"`: unlike, `"500" < "1,200"`: unlike, `"$1200" > "$500"`: unlike, `"n/a" > "500.00"`: unlike, `"1200 " > "500"`: unlike, `"12 kg" > "5"`: unlike,
-		`"2027-01-01 09:00:00Z" >= "2027-01-01T00:00:00Z"`: unlike, `"2026-12-31T23:00:00-0500" >= "2027-01-01T00:00:00Z"`: unlike,
+		`"2027-01-01 09:00:00Z" >= "2027-01-01T00:00:00Z"`: yes, `"2026-12-31T23:00:00-0500" >= "2027-01-01T00:00:00Z"`: yes, `"2027-01-01 00:30:00+01" >= "2027-01-01T00:00:00Z"`: no,
+		`"2027-01-01 09:00:00" >= "2027-01-01T00:00:00Z"`: unlike, `"2026-12-31T23:00:00 EST" >= "2027-01-01T00:00:00Z"`: unlike, `value.paid == true && value.late == false`: yes,
 		`"2027-01-01T00:00:30Z" >= "2027-01-01T00:00Z"`: unlike, `"01/02/2027" >= "2027-01-01"`: unlike, `"2027-1-2" < "2027-02-01"`: unlike,
 		`"2027-01-01 09:00:00" >= "2027-01-01 08:00"`: yes, `"2027-01-01T09:00:00Z" >= "2027-01-01"`: yes, `"2027-01-09" < "2027-02"`: yes, `"2027-01-09" < "9999-12-31"`: yes,
 		`"" >= "500.00"`: no, `"2027-01-09" > ""`: yes, `"ab12" > "8000"`: yes, `"2027.01.09" > "2026.12.31"`: yes,

@@ -24,7 +24,7 @@ func Widens(before, after string) bool {
 	case from.Kind == BigintKind && to.Kind == DecimalKind:
 		return to.Precision-to.Scale >= bigintDigits
 	}
-	return from == to || from.Kind == to.Kind && from.Epoch == "" // A unit lets in numbers, and changes no time that fitted without it.
+	return from == to || from.Kind == to.Kind && from == Type{Kind: TimestampKind} // A unit or a zone lets in more, and changes no time that fitted without it.
 }
 
 // TypeOf returns the type of a column, if there is such a column.
