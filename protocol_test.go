@@ -20,7 +20,10 @@ import (
 // A new message needs none, since it travels only in a new field or a new call.
 
 // gated names the file in internal/ that keeps a node from sending or storing it before version 4.
-var gated = map[string]string{}
+var gated = map[string]string{
+	"ImportsRecord.since_founding":  "control/imports.go",
+	"RosterRecord.founding_version": "control/service.go",
+}
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.
 var ofClients = []string{

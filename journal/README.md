@@ -134,6 +134,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [what-disasters-still-cost](what-disasters-still-cost.md): the exceptions that remain for restores and promotions, and why.
 - [unnoticed-restores](unnoticed-restores.md): why two restores that could be noticed are not.
 - [online-backup](online-backup.md): a backup's files, why the command drives the stores, and why a restore goes through Raft.
+- [import-types](import-types.md): which types and nulls an import reads, which it refuses, and the imports that nobody recorded.
 - [import](import.md): why an import checks the whole file first, and resumes without a file of progress.
 
 ## Measuring and testing

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -35,7 +36,8 @@ A key that has another value, or was deleted, is left alone unless you give --ex
 The whole file is checked first, and nothing is written if a row is bad.
 If the command is interrupted, run it again: it skips the rows that are there.`,
 		Example: `  rangefeed import loads.jsonl --key id --prefix load/
-  rangefeed import rates.csv --key lane --prefix rate/ --delimiter ';'`,
+  rangefeed import rates.csv --key lane --prefix rate/ --delimiter ';'
+  rangefeed import invoices.tsv --key id --prefix invoice/ --columns id,amount,paid --escapes mysql`,
 	}
 	var o importer.Options
 	flags, f := newAdminFlags(cmd), cmd.Flags()
@@ -44,7 +46,10 @@ If the command is interrupted, run it again: it skips the rows that are there.`,
 	f.StringVar(&o.Format, "format", "", "the file's `FORMAT`: jsonl, csv or parquet (default: by its name)")
 	f.BoolVar(&o.KeepLast, "keep-last", false, "where rows have the same key, import the last instead of refusing the file")
 	delimiter := f.String("delimiter", "", "the `CHARACTER` between the cells of CSV, or \\t (default: a comma, or a tab in a .tsv file)")
-	f.StringVar(&o.Quotes, "quotes", "", "what double quotes `MEAN` in CSV: csv, if they enclose cells, or text (default: csv, unless that is in doubt)")
+	f.StringVar(&o.Quotes, "quotes", "", "what double quotes `MEAN` in CSV: csv, if they enclose cells, or text (default: csv with commas or semicolons; a cell in doubt is refused)")
+	f.StringVar(&o.Escapes, "escapes", "", "whose `ESCAPES` the backslashes of CSV are: postgres (its text format), mysql, spark or none (default: none, or postgres in a file with tabs and \\N)")
+	f.StringArrayVar(&o.Nulls, "null", nil, "a `CELL` of CSV that stands for null, as the file has it; may be repeated (default: an empty cell without quotes, or \\N among escapes)")
+	f.StringSliceVar(&o.Columns, "columns", nil, "the `NAMES` of the columns, with commas between, for CSV that has no header")
 	f.StringVar(&o.Existing, "existing", "", "`WHAT` to do with keys that have another value or were deleted: keep or overwrite (default: keep them, and exit with an error)")
 	require(cmd, "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -81,7 +86,7 @@ func chooseImportFormat(cmd *cobra.Command, o *importer.Options, path, delimiter
 	extension := strings.ToLower(filepath.Ext(path))
 	switch o.Format = cmp.Or(o.Format, importFormats[extension]); o.Format {
 	case importer.JSONLines, importer.Parquet:
-		return refuseUnused(cmd, "unless the file is CSV", "delimiter", "quotes")
+		return refuseUnused(cmd, "unless the file is CSV", "delimiter", "quotes", "escapes", "null", "columns")
 	case importer.CSV:
 		if delimiter == `\t` || delimiter == "" && extension == ".tsv" {
 			delimiter = "\t"
@@ -92,6 +97,12 @@ func chooseImportFormat(cmd *cobra.Command, o *importer.Options, path, delimiter
 		}
 		if o.Quotes != "" && o.Quotes != importer.QuotesEnclose && o.Quotes != importer.QuotesAreText {
 			return usageErrorf("--quotes must be csv or text")
+		}
+		if !slices.Contains([]string{"", importer.NoEscapes, importer.PostgresEscapes, importer.MySQLEscapes, importer.SparkEscapes}, o.Escapes) {
+			return usageErrorf("--escapes must be postgres, mysql, spark or none")
+		}
+		if cmd.Flags().Changed("columns") && len(o.Columns) == 0 {
+			return usageErrorf("--columns must name the columns")
 		}
 		o.Delimiter = characters[0]
 		return nil
@@ -107,7 +118,7 @@ func (f adminFlags) writeImport(file *importer.File) error {
 	defer db.Close()
 	return f.runQuietly(func(admin *client.Admin) error {
 		r, err := file.Write(f.cmd.Context(), db, admin)
-		if errors.Is(err, importer.ErrUndecided) || errors.Is(err, importer.ErrOldStore) {
+		if errors.Is(err, importer.ErrUndecided) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("the import is unfinished, and the same command resumes it: %w", err)

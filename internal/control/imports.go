@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/imported"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -60,13 +61,18 @@ func forgetImports(record *pb.ImportsRecord, ts uint64) {
 	}
 }
 
-// knownImports returns the latest record. That of a rebuilt control lacks all imports from before.
+// knownImports returns the latest record. It may lack any import from before, unless the roster says that the cluster has
+// always kept it. That of a cluster which an earlier release created does not, and nor does that of a rebuilt control.
 func (s *server) knownImports(ctx context.Context) (*pb.ImportsRecord, error) {
 	record, err := s.imports.Get(ctx)
-	if err == nil && s.oracle.Rebuilt() {
-		record = &pb.ImportsRecord{Files: record.Files, UnknownAfter: new(uint64)}
+	if err != nil {
+		return nil, err
 	}
-	return record, err
+	roster, err := s.roster.Get(ctx)
+	if version.Cluster(roster.GetFoundingVersion()) < version.Fourth {
+		return &pb.ImportsRecord{Files: record.Files, UnknownAfter: new(uint64)}, err
+	}
+	return &pb.ImportsRecord{Files: record.Files, UnknownAfter: record.UnknownAfter, SinceFounding: true}, err
 }
 
 // inheritImports moves the imports that a parent has passed on into control's own record, so that the restore's stays small.
@@ -81,8 +87,9 @@ func (s *server) inheritImports(ctx context.Context, parent *pb.ArchiveOrigin) e
 	}
 	parent.Imports.Record = nil
 	return s.imports.Update(ctx, func(record *pb.ImportsRecord) error {
-		if imported.Add(record, passed.Files...); passed.UnknownAfter != nil {
-			forgetImports(record, *passed.UnknownAfter)
+		imported.Add(record, passed.Files...)
+		if until := imported.KnownUntil(passed); until != timestamp.Max {
+			forgetImports(record, uint64(until))
 		}
 		return nil
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -57,6 +58,17 @@ func MayHave(f *pb.ImportedFile, key []byte) bool {
 	}
 	_, listed := slices.BinarySearch(f.Hashes, Hash(key))
 	return listed || len(f.Hashes) == 0
+}
+
+// KnownUntil returns the timestamp above which imports may have begun that a record lacks. It is 0 unless the record says where it begins.
+func KnownUntil(record *pb.ImportsRecord) timestamp.TS {
+	switch {
+	case !record.SinceFounding:
+		return 0
+	case record.UnknownAfter != nil:
+		return timestamp.TS(*record.UnknownAfter)
+	}
+	return timestamp.Max
 }
 
 // Add puts copies of some files in a record. One that it has already keeps the time of its first import.

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -62,5 +63,16 @@ func TestARepeatedFileKeepsItsFirstTime(t *testing.T) {
 	}
 	if len(record.Files) != 1 || record.Files[0].Began != 1 {
 		t.Errorf("the record is %v", record)
+	}
+}
+
+// A backup of an earlier release has such a record, though its cluster may have had imports before it kept one.
+func TestARecordThatDoesNotSayWhereItBeginsMayLackAnyImport(t *testing.T) {
+	for record, want := range map[*pb.ImportsRecord]timestamp.TS{
+		{}: 0, {UnknownAfter: new(uint64(7))}: 0, {SinceFounding: true, UnknownAfter: new(uint64(7))}: 7, {SinceFounding: true}: timestamp.Max,
+	} {
+		if got := KnownUntil(record); got != want {
+			t.Errorf("%v is known until %d, not %d", record, got, want)
+		}
 	}
 }

@@ -29,7 +29,10 @@ type ImportsRecord struct {
 	// They are in the order of their bounds.
 	Files []*ImportedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// If present, imports that began above this may be missing, since a disaster has lost their record.
-	UnknownAfter  *uint64 `protobuf:"varint,2,opt,name=unknown_after,json=unknownAfter,proto3,oneof" json:"unknown_after,omitempty"`
+	UnknownAfter *uint64 `protobuf:"varint,2,opt,name=unknown_after,json=unknownAfter,proto3,oneof" json:"unknown_after,omitempty"`
+	// The record has been kept since the cluster and its ancestors were founded. Without this, any import may be missing.
+	// It is set only where control gives the record out, and needs cluster version 4.
+	SinceFounding bool `protobuf:"varint,4,opt,name=since_founding,json=sinceFounding,proto3" json:"since_founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +79,13 @@ func (x *ImportsRecord) GetUnknownAfter() uint64 {
 		return *x.UnknownAfter
 	}
 	return 0
+}
+
+func (x *ImportsRecord) GetSinceFounding() bool {
+	if x != nil {
+		return x.SinceFounding
+	}
+	return false
 }
 
 // ArchiveImports is what a backup or a demotion passes on of the imports.
@@ -225,10 +235,11 @@ var File_imports_proto protoreflect.FileDescriptor
 
 const file_imports_proto_rawDesc = "" +
 	"\n" +
-	"\rimports.proto\x12\frangefeed.v1\"\x83\x01\n" +
+	"\rimports.proto\x12\frangefeed.v1\"\xaa\x01\n" +
 	"\rImportsRecord\x120\n" +
 	"\x05files\x18\x03 \x03(\v2\x1a.rangefeed.v1.ImportedFileR\x05files\x12(\n" +
-	"\runknown_after\x18\x02 \x01(\x04H\x00R\funknownAfter\x88\x01\x01B\x10\n" +
+	"\runknown_after\x18\x02 \x01(\x04H\x00R\funknownAfter\x88\x01\x01\x12%\n" +
+	"\x0esince_founding\x18\x04 \x01(\bR\rsinceFoundingB\x10\n" +
 	"\x0e_unknown_afterJ\x04\b\x01\x10\x02\"[\n" +
 	"\x0eArchiveImports\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.rangefeed.v1.ImportsRecordR\x06record\x12\x14\n" +

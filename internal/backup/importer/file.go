@@ -20,12 +20,6 @@ const (
 	Parquet   = "parquet"
 )
 
-// What double quotes mean in CSV.
-const (
-	QuotesEnclose = "csv"
-	QuotesAreText = "text"
-)
-
 // A row is what one record of the file becomes.
 type row struct {
 	key, value []byte
@@ -134,7 +128,9 @@ func field(d *jsontext.Decoder, object []byte, name string) (string, error) {
 			others = append(others, member)
 			continue
 		}
-		if kind := d.PeekKind(); kind != '"' && kind != '0' {
+		if kind := d.PeekKind(); kind == 'n' {
+			return "", fmt.Errorf("the key field %q is empty or null, and must be a string or a number", name)
+		} else if kind != '"' && kind != '0' {
 			return "", fmt.Errorf("the key field %q must be a string or a number", name)
 		}
 		token, err = d.ReadToken()

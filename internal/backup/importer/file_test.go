@@ -92,20 +92,26 @@ func rowsOf(t *testing.T, f *File) (rows string) {
 
 func TestStrayQuotesDoNotJoinRows(t *testing.T) {
 	const doubtful = "id\tn\r\n1\t\"big\r\n2\t5\"\r\n"
-	for _, between := range []string{"", "3\tplain\n", "\n", " \r\n", "\t\t\t\n", "3\tplain\n\n4\tplain\n", "short\n", "3\ttoo\twide\n"} {
-		content := strings.Replace(doubtful, "2\t", between+"2\t", 1)
-		if _, err := open(t, content, Options{Format: CSV, Delimiter: '\t'}); err == nil || !strings.Contains(err.Error(), "line 2: a quoted cell runs over") {
-			t.Errorf("%q, which reads both ways, gave %v", content, err)
-		}
+	joined := []string{
+		"id\tn\tm\n1\t\"big\n2\ta\tb\n3\ta\tb\n4\t5\"\tb\n",               // Whole rows after a short one.
+		"id\tn\tm\n1\t\"big\n2\t5\"\tb\n", "id\tn\tm\n1\t\"big\n2\"\tb\n", // A short row and the next.
+		"id\tn\tm\n1\ta\t\"big\n2\t5\"\n", // Different columns.
 	}
-	const shortFirst = "id\tn\tm\n1\t\"big\n2\ta\tb\n3\ta\tb\n4\t5\"\tb\n"
-	if _, err := open(t, shortFirst, Options{Format: CSV, Delimiter: '\t'}); err == nil || !strings.Contains(err.Error(), "line 2: a quoted cell runs over") {
-		t.Errorf("whole rows after a short one gave %v", err)
+	for _, between := range []string{"", "3\tplain\n", "\n", " \r\n", "\t\t\t\n", "3\tplain\n\n4\tplain\n", "short\n", "3\ttoo\twide\n"} {
+		joined = append(joined, strings.Replace(doubtful, "2\t", between+"2\t", 1))
+	}
+	for _, content := range joined {
+		for _, delimiter := range "\t|;" {
+			content := strings.ReplaceAll(content, "\t", string(delimiter))
+			if got := outcome(t, content, Options{Format: CSV, Delimiter: delimiter}); !strings.HasPrefix(got, "line 2: ") || !strings.Contains(got, "--quotes text") {
+				t.Errorf("%q, which reads both ways, gave %s", content, got)
+			}
+		}
 	}
 	for _, c := range []struct{ quotes, content, want string }{
 		{QuotesAreText, doubtful, `p/1 {"id":"1","n":"\"big"};p/2 {"id":"2","n":"5\""};`},
 		{QuotesEnclose, doubtful, `p/1 {"id":"1","n":"big\n2\t5"};`},
-		{"", "id\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
+		{"", "\"id\"\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
 	} {
 		f, err := open(t, c.content, Options{Format: CSV, Delimiter: '\t', Quotes: c.quotes})
 		must(t, err)
@@ -137,10 +143,13 @@ func TestABadFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{CSV, "id,n\n1,\"a\nb\"\n2\n", "line 4: the header has 2 cells"},
 		{CSV, "id,n\n1,\"a\n2,b\n", "line 2: extraneous or missing"},
 		{CSV, "id,n\n,1\n", `line 2: the key field "id" is empty`},
+		{CSV, "id,n\n1,\"" + strings.Repeat("v\n", maxLineBytes), "line 2: a cell is too long"},
 		{CSV, "id,\n1,2\n", "column 2 has a value, but no name"},
 		{CSV, "id,n,n\n", `two columns "n"`},
 		{CSV, "id;n\n1;2\n", "--delimiter ';'"},
 		{CSV, "id,n\r1,2\r", "carriage return"},
+		{CSV, "id,n\r1,2\r\n", "carriage return"},
+		{CSV, "\"id\"\r\"a\nb\"\r", "carriage return"},
 		{CSV, "id\ncaf\xe9\n", "line 2: the text is not UTF-8"},
 		{CSV, "\xff\xfei\x00d\x00", "UTF-16"},
 		{CSV, "id\n", "no rows"},

@@ -28,8 +28,11 @@ const (
 type Options struct {
 	Format    string // JSONLines, CSV or Parquet.
 	Delimiter rune   // Separates the cells of CSV. Default: a comma.
-	// Quotes is QuotesEnclose or QuotesAreText. By default they enclose cells, and a file that reads well both ways is refused.
-	Quotes string
+	// Quotes, Escapes and Nulls say how CSV is written. If one is left out, a cell whose meaning depends on it may be refused. See dialect.go.
+	Quotes, Escapes string
+	Nulls           []string // The cells that stand for null, as they are written.
+	// Columns names those of CSV that has no header.
+	Columns []string
 	// A row's key is Prefix, followed by the text of its field Key.
 	Key, Prefix string
 	// KeepLast lets the last row with each key win. Without it, a repeated key is an error.
@@ -47,6 +50,7 @@ type File struct {
 	info    os.FileInfo
 	options Options
 	meter   *backup.Meter
+	dialect dialect // That of CSV.
 
 	rows, bytes uint64
 	lastPlace   int // That of the last row.
@@ -81,12 +85,17 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 func (f *File) Close() error { return f.file.Close() }
 
 // check counts the rows and chooses where to split. The same file always gives the same splits.
-func (f *File) check(ctx context.Context) error {
+func (f *File) check(ctx context.Context) (err error) {
+	if f.options.Format == CSV {
+		if f.dialect, err = f.chooseDialect(ctx); err != nil {
+			return err
+		}
+	}
 	var hashes []uint64
 	var samples [][]byte
 	stride := max(1, cmp.Or(f.options.RangeBytes, defaultRangeBytes)/samplesPerRange)
 	f.meter.Begin("checking rows", uint64(f.info.Size()))
-	err := f.each(ctx, f.meter.Add, func(r row) error {
+	err = f.each(ctx, f.meter.Add, func(r row) error {
 		hashes, f.lastPlace = append(hashes, imported.Hash(r.key)), r.place
 		imported.Extend(f.keys, r.key)
 		for f.bytes += r.size(); uint64(len(samples)) < f.bytes/stride; {

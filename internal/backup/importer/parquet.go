@@ -1,199 +1,145 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
 )
-
-func openParquet(r io.ReaderAt, size int64) (*parquet.File, error) {
-	return parquet.OpenFile(r, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
-}
 
 func (f *File) readParquet(emit emitter) (err error) {
 	var done int
 	defer func() {
-		if cause := recover(); cause != nil { // The library panics on some damaged files.
+		if cause := recover(); cause != nil { // The library panics on some damaged files, and so may an index that one gives.
 			err = f.errorAt(done+1, fmt.Errorf("the file is damaged, or uses a part of Parquet that is not supported: %v", cause))
 		}
 	}()
-	file, err := openParquet(f.file, f.info.Size())
+	footer, err := readFooter(f.file, f.info.Size())
 	if err != nil {
 		return fmt.Errorf("it is not a whole Parquet file: %w", err)
 	}
-	groups, err := readableChunks(file)
-	if err != nil {
-		return fmt.Errorf("the file's footer cannot be read: %w", err)
+	if err := checkWritersTypes(footer); err != nil {
+		return err
 	}
-	times := calendarOf(file)
-	for _, group := range groups {
-		err := readGroup(group, func(c columns) error {
-			c.times = times
-			value, err := c.appendObject(make([]byte, 0, 256), file.Root())
+	root, leaves := footer.schema()
+	for _, group := range footer.RowGroups {
+		err := readGroup(io.NewSectionReader(f.file, 0, f.info.Size()), group, leaves, func(c columns) error {
+			value, err := c.appendObject(make([]byte, 0, 256), root)
 			if done++; err != nil {
 				return f.errorAt(done, err)
 			}
-			return emit(done, int64(float64(done)/float64(file.NumRows())*float64(f.info.Size())), value)
+			return emit(done, int64(float64(done)/float64(footer.NumRows)*float64(f.info.Size())), value)
 		})
 		if err != nil {
 			return err
 		}
 	}
-	if int64(done) != file.NumRows() {
-		return fmt.Errorf("the file is damaged: it holds %d rows, but its footer says %d", done, file.NumRows())
+	if int64(done) != footer.NumRows {
+		return fmt.Errorf("the file is damaged: it holds %d rows, but its footer says %d", done, footer.NumRows)
 	}
 	return nil
 }
 
-// checkDictionaries reads each column's first page, which verifies the checksum of the dictionary before it.
-// The library's reader of rows loads dictionaries without that check.
-func checkDictionaries(group []parquet.ColumnChunk) error {
-	for _, chunk := range group {
-		pages := chunk.Pages()
-		page, err := pages.ReadPage()
-		parquet.Release(page)
-		pages.Close()
-		if err != nil && err != io.EOF {
+// readGroup visits each row of a group. Its values are valid only during the call.
+func readGroup(file io.ReaderAt, group format.RowGroup, leaves []*node, visit func(columns) error) (err error) {
+	chunks, row := make([]*chunkReader, len(leaves)), make(columns, len(leaves))
+	for i, leaf := range leaves {
+		chunks[i] = newChunkReader(file, &group.Columns[i].MetaData, leaf)
+	}
+	for left := group.NumRows; left > 0; left-- {
+		for i, chunk := range chunks {
+			if row[i], err = chunk.readRow(row[i][:0]); err == nil && left == 1 && !chunk.ended() {
+				err = errors.New("it has more rows than its group")
+			}
+			if err != nil {
+				return fmt.Errorf("a page of the column %q cannot be read: %w", group.Columns[i].MetaData.PathInSchema[0], err)
+			}
+		}
+		if err := visit(row); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func readGroup(group []parquet.ColumnChunk, visit func(columns) error) error {
-	if err := checkDictionaries(group); err != nil {
-		return fmt.Errorf("a page of the file cannot be read: %w", err)
-	}
-	rows, buffer := parquet.NewColumnChunkRowReader(group), make([]parquet.Row, 64)
-	defer rows.Close()
-	var c columns
-	for {
-		n, err := rows.ReadRows(buffer)
-		if err != nil && err != io.EOF {
-			return fmt.Errorf("a page of the file cannot be read: %w", err)
-		}
-		for _, r := range buffer[:n] {
-			narrow(r, group)
-			c.values = c.values[:0]
-			for _, values := range r.Range {
-				c.values = append(c.values, values)
-			}
-			if err := visit(c); err != nil {
-				return err
-			}
-		}
-		if err == io.EOF {
-			return nil
-		}
-	}
-}
+// columns holds one occurrence of a node of the schema: the values of each leaf below it.
+type columns [][]parquet.Value
 
-// columns holds one occurrence of a node of the schema: the values of each leaf below it, and the node's levels.
-type columns struct {
-	values                 [][]parquet.Value
-	definition, repetition int
-	times                  calendar
-}
-
-func (c columns) absent() bool { return c.values[0][0].DefinitionLevel() < c.definition }
-
-// cut removes and returns the columns of a group's next field.
-func (c *columns) cut(field parquet.Node) columns {
-	first, n := *c, leaves(field)
-	first.values, c.values = c.values[:n], c.values[n:]
-	return first
-}
-
-func leaves(node parquet.Node) (n int) {
-	if node.Leaf() {
-		return 1
-	}
-	for _, field := range node.Fields() {
-		n += leaves(field)
-	}
-	return n
-}
+func (c columns) lacks(n *node) bool { return c[0][0].DefinitionLevel() < n.definition }
 
 // appendField appends a node that may be optional or repeated.
-func (c columns) appendField(out []byte, node parquet.Node) ([]byte, error) {
-	if node.Repeated() {
-		return c.appendRepeated(out, "[]", node, columns.appendValue)
-	} else if node.Optional() {
-		if c.definition++; c.absent() {
-			return append(out, "null"...), nil
-		}
+func (c columns) appendField(out []byte, n *node) ([]byte, error) {
+	if n.repeated {
+		return c.appendRepeated(out, "[]", n, columns.appendValue)
+	} else if c.lacks(n) {
+		return append(out, "null"...), nil
 	}
-	return c.appendValue(out, node)
+	return c.appendValue(out, n)
 }
 
 // appendValue appends one occurrence of a node.
-func (c columns) appendValue(out []byte, node parquet.Node) ([]byte, error) {
-	if node.Leaf() {
-		if old := node.Type().ConvertedType(); old != nil && *old == deprecated.Interval { // It has no logical type, so it would pass for binary.
-			return nil, unsupported(node.Type())
-		}
-		return appendScalar(out, c.values[0][0], logicalType(node), c.times)
+func (c columns) appendValue(out []byte, n *node) ([]byte, error) {
+	switch {
+	case n.unsupported != nil:
+		return nil, n.unsupported
+	case n.scalar != nil:
+		return n.scalar(out, c[0][0])
+	case n.isMap:
+		return c.appendRepeated(out, "{}", n.fields[0], columns.appendEntry)
+	case n.isList && n.repeatsItsElement():
+		return c.appendField(out, n.fields[0])
+	case n.isList:
+		return c.appendRepeated(out, "[]", n.fields[0], func(one columns, out []byte, wrapper *node) ([]byte, error) {
+			return one.appendField(out, wrapper.fields[0])
+		})
 	}
-	switch logical := logicalType(node).(type) {
-	case nil:
-		return c.appendObject(out, node)
-	case *format.MapType:
-		return c.appendRepeated(out, "{}", node.Fields()[0], columns.appendEntry)
-	case *format.ListType:
-		list := node.Fields()[0]
-		if list.Leaf() || len(list.Fields()) > 1 || list.Name() == "array" || strings.HasSuffix(list.Name(), "_tuple") {
-			return c.appendField(out, list) // Older writers repeat the element itself.
-		}
-		return c.appendRepeated(out, "[]", list.Fields()[0], columns.appendField)
-	default:
-		return nil, unsupported(logical)
-	}
+	return c.appendObject(out, n)
 }
 
-func (c columns) appendObject(out []byte, node parquet.Node) (_ []byte, err error) {
+func (c columns) appendObject(out []byte, n *node) (_ []byte, err error) {
 	out = append(out, '{')
-	for _, field := range node.Fields() {
-		if out, err = appendName(out, field.Name()); err == nil {
-			out, err = c.cut(field).appendField(out, field)
+	for _, field := range n.fields {
+		if out, err = appendName(out, field.name); err == nil {
+			out, err = c[:field.leaves].appendField(out, field)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("field %q: %w", field.Name(), err)
+		if c = c[field.leaves:]; err != nil {
+			return nil, fmt.Errorf("field %q: %w", field.name, err)
 		}
 	}
 	return append(out, '}'), nil
 }
 
 // appendEntry appends a map's key and value as a member of an object.
-func (c columns) appendEntry(out []byte, entry parquet.Node) ([]byte, error) {
-	key, value := entry.Fields()[0], entry.Fields()[1]
-	name, err := c.cut(key).appendField(nil, key)
+func (c columns) appendEntry(out []byte, entry *node) ([]byte, error) {
+	key := entry.fields[0]
+	name, err := c[:key.leaves].appendField(nil, key)
 	if err == nil && name[0] != '"' {
 		name, err = appendText(nil, name)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return c.appendField(append(append(out, name...), ':'), value)
+	if out = append(append(out, name...), ':'); len(entry.fields) == 1 { // A map may have only keys.
+		return append(out, "null"...), nil
+	}
+	return c[key.leaves:].appendField(out, entry.fields[1])
 }
 
-func (c columns) appendRepeated(out []byte, brackets string, node parquet.Node, appendOne func(columns, []byte, parquet.Node) ([]byte, error)) (_ []byte, err error) {
-	rest := columns{slices.Clone(c.values), c.definition + 1, c.repetition + 1, c.times}
-	one := columns{slices.Clone(c.values), rest.definition, rest.repetition, c.times}
+func (c columns) appendRepeated(out []byte, brackets string, n *node, appendOne func(columns, []byte, *node) ([]byte, error)) (_ []byte, err error) {
+	rest, one := slices.Clone(c), slices.Clone(c)
 	out = append(out, brackets[0])
-	for len(rest.values[0]) > 0 && !rest.absent() {
-		for i, values := range rest.values {
-			n := 1
-			for n < len(values) && values[n].RepetitionLevel() > rest.repetition {
-				n++
+	for len(rest[0]) > 0 && !rest.lacks(n) {
+		for i, values := range rest {
+			end := 1
+			for end < len(values) && values[end].RepetitionLevel() > n.repetition {
+				end++
 			}
-			one.values[i], rest.values[i] = values[:n], values[n:]
+			one[i], rest[i] = values[:end], values[end:]
 		}
-		if out, err = appendOne(one, appendComma(out), node); err != nil {
+		if out, err = appendOne(one, appendComma(out), n); err != nil {
 			return nil, err
 		}
 	}

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestADamagedDictionaryIsRefused(t *testing.T) {
@@ -20,9 +18,7 @@ func TestADamagedDictionaryIsRefused(t *testing.T) {
 	var written bytes.Buffer
 	must(t, parquet.Write(&written, []row{{"Rotterdam"}, {"Antwerp"}}))
 	damaged := bytes.Replace(written.Bytes(), []byte("Rotterdam"), []byte("Rotterdim"), 1)
-	file, err := parquet.OpenFile(bytes.NewReader(damaged), int64(len(damaged)), parquet.SkipPageIndex(true))
-	must(t, err)
-	if err := readGroup(file.RowGroups()[0].ColumnChunks(), func(columns) error { return nil }); !errors.Is(err, parquet.ErrCorrupted) {
+	if _, err := open(t, string(damaged), Options{Format: Parquet}); !errors.Is(err, parquet.ErrCorrupted) {
 		t.Errorf("got %v, want a wrong checksum", err)
 	}
 }
@@ -82,14 +78,15 @@ func TestFarDatesAreRightOrRefused(t *testing.T) {
 
 // pyarrow wrote the first file, and fastparquet the second.
 func TestUnusualPagesAreRead(t *testing.T) {
-	if knownbug.Expected(t, "`import` refuses a few valid Parquet files", "nil pointer dereference|cannot decode INT96") {
-		return
+	var lists string
+	for id, length := range []int{0, 3, 0, 12, 12, 12, 12, 1, 0, 12, 0} {
+		lists += fmt.Sprintf(`p/%d {"id":%[1]d,"c":[%s]};`, id, strings.TrimSuffix(strings.Repeat("1,", length), ","))
 	}
-	for _, name := range []string{"small-pages", "padded-int96"} {
+	for name, want := range map[string]string{"small-pages": lists, "padded-int96": `p/1 {"id":1,"at":"2020-01-01T00:00:00"};`} {
 		written, err := os.ReadFile("testdata/" + name + ".parquet")
 		must(t, err)
-		if _, err := open(t, string(written), Options{Format: Parquet}); err != nil {
-			t.Error(err)
+		if got := outcome(t, string(written), Options{Format: Parquet}); got != want {
+			t.Errorf("%s gives %s", name, got)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -21,66 +22,112 @@ const (
 	julianDayOf1970 = 2_440_588
 )
 
-func logicalType(node parquet.Node) format.LogicalTypeValue {
-	if logical := node.Type().LogicalType(); logical != nil {
-		return logical.Value
+// A scalar appends a Parquet value as JSON, without rounding it.
+type scalar func(out []byte, v parquet.Value) ([]byte, error)
+
+// maxScale is far above what any writer allows a decimal, and bounds the work for a damaged schema.
+const maxScale = 1000
+
+// scalarOf lists the types that the specification allows and that have a meaning in JSON. It returns nil for all others.
+func scalarOf(logical any, physical format.Type, width int, times calendar) scalar {
+	only := func(allowed bool, s scalar) scalar {
+		if allowed {
+			return s
+		}
+		return nil
+	}
+	isBytes, isInteger := physical == format.ByteArray, physical == format.Int32 || physical == format.Int64
+	isFixed := physical == format.FixedLenByteArray
+	switch t := logical.(type) {
+	case nil:
+		return map[format.Type]scalar{
+			format.Boolean: appendBoolean, format.Int32: appendSigned, format.Int64: appendSigned, format.Int96: times.appendInt96,
+			format.Float: appendFloat32, format.Double: appendFloat64, format.ByteArray: appendBase64, format.FixedLenByteArray: appendBase64,
+		}[physical]
+	case *format.StringType, *format.EnumType:
+		return only(isBytes || isFixed, appendString)
+	case *format.JsonType:
+		return only(isBytes, appendJSON)
+	case *format.UUIDType:
+		return only(isFixed && width == 16, appendUUID)
+	case *format.Float16Type:
+		return only(isFixed && width == 2, appendFloat16)
+	case *format.IntType:
+		if t.IsSigned {
+			return only(isInteger, appendSigned)
+		}
+		return only(isInteger, appendUnsigned)
+	case *format.DecimalType:
+		return only((isInteger || isBytes || isFixed) && t.Scale >= 0 && t.Scale <= maxScale, func(out []byte, v parquet.Value) ([]byte, error) {
+			divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(t.Scale)), nil)
+			return append(out, new(big.Rat).SetFrac(unscaled(v), divisor).FloatString(int(t.Scale))...), nil
+		})
+	case *format.DateType:
+		return only(physical == format.Int32, times.appendDate)
+	case *format.TimeType:
+		return only(isInteger && t.Unit.Value != nil, func(out []byte, v parquet.Value) ([]byte, error) { return times.appendClock(out, v, t) })
+	case *format.TimestampType:
+		return only(physical == format.Int64 && t.Unit.Value != nil, func(out []byte, v parquet.Value) ([]byte, error) { return times.appendTimestamp(out, v, t) })
 	}
 	return nil
 }
 
-func unsupported(kind any) error {
-	return fmt.Errorf("the type %v is not supported: export it as a string", kind)
+func appendBoolean(out []byte, v parquet.Value) ([]byte, error) {
+	return strconv.AppendBool(out, v.Boolean()), nil
 }
 
-// appendScalar appends a Parquet value as JSON, without rounding it.
-func appendScalar(out []byte, v parquet.Value, logical format.LogicalTypeValue, times calendar) ([]byte, error) {
-	switch t := logical.(type) {
-	case nil:
-	case *format.StringType, *format.EnumType:
-		return appendText(out, v.ByteArray())
-	case *format.JsonType:
-		if !jsontext.Value(v.ByteArray()).IsValid() {
-			return nil, errors.New("it is not valid JSON")
-		}
-		return append(out, v.ByteArray()...), nil
-	case *format.UUIDType:
-		b := v.ByteArray()
-		return fmt.Appendf(out, `"%x-%x-%x-%x-%x"`, b[:4], b[4:6], b[6:8], b[8:10], b[10:]), nil
-	case *format.DecimalType:
-		divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(t.Scale)), nil)
-		return append(out, new(big.Rat).SetFrac(unscaled(v), divisor).FloatString(int(t.Scale))...), nil
-	case *format.DateType:
-		return times.appendDate(out, signed(v))
-	case *format.TimeType:
-		at := instant(v, t.Unit)
-		if at.Unix() < 0 || at.Unix() >= secondsPerDay { // fastparquet stores durations as times.
-			return nil, errors.New("it is not a time of day, and may be a duration: export it as a number or a string")
-		}
-		return appendText(out, at.Format(clockLayout))
-	case *format.TimestampType:
-		return times.appendTimestamp(out, v, t)
-	case *format.IntType:
-		if !t.IsSigned && v.Kind() == parquet.Int32 {
-			return strconv.AppendUint(out, uint64(v.Uint32()), 10), nil
-		} else if !t.IsSigned {
-			return strconv.AppendUint(out, v.Uint64(), 10), nil
-		}
-	default:
-		return nil, unsupported(logical)
+func appendSigned(out []byte, v parquet.Value) ([]byte, error) {
+	return strconv.AppendInt(out, signed(v), 10), nil
+}
+
+func appendUnsigned(out []byte, v parquet.Value) ([]byte, error) {
+	if v.Kind() == parquet.Int32 {
+		return strconv.AppendUint(out, uint64(v.Uint32()), 10), nil
 	}
-	switch v.Kind() {
-	case parquet.Boolean:
-		return strconv.AppendBool(out, v.Boolean()), nil
-	case parquet.Int32, parquet.Int64:
-		return strconv.AppendInt(out, signed(v), 10), nil
-	case parquet.Int96:
-		return times.appendInt96(out, v.Int96())
-	case parquet.Float:
-		return appendFloat(out, float64(v.Float()), 32)
-	case parquet.Double:
-		return appendFloat(out, v.Double(), 64)
-	}
+	return strconv.AppendUint(out, v.Uint64(), 10), nil
+}
+
+func appendString(out []byte, v parquet.Value) ([]byte, error) { return appendText(out, v.ByteArray()) }
+
+func appendBase64(out []byte, v parquet.Value) ([]byte, error) {
 	return appendText(out, base64.StdEncoding.EncodeToString(v.ByteArray()))
+}
+
+func appendJSON(out []byte, v parquet.Value) ([]byte, error) {
+	if !jsontext.Value(v.ByteArray()).IsValid() {
+		return nil, errors.New("it is not valid JSON")
+	}
+	return append(out, v.ByteArray()...), nil
+}
+
+func appendUUID(out []byte, v parquet.Value) ([]byte, error) {
+	b := v.ByteArray()
+	return fmt.Appendf(out, `"%x-%x-%x-%x-%x"`, b[:4], b[4:6], b[6:8], b[8:10], b[10:]), nil
+}
+
+func appendFloat64(out []byte, v parquet.Value) ([]byte, error) {
+	return appendFloat(out, v.Double(), 64)
+}
+
+func appendFloat32(out []byte, v parquet.Value) ([]byte, error) {
+	return appendFloat(out, float64(v.Float()), 32)
+}
+
+// appendFloat16 reads a sign, five bits of exponent and ten of fraction. The digits are exact, so any wider float gets the same value.
+func appendFloat16(out []byte, v parquet.Value) ([]byte, error) {
+	half := binary.LittleEndian.Uint16(v.ByteArray())
+	var x float64
+	switch exponent, fraction := int(half>>10&0x1f), float64(half&0x3ff); {
+	case exponent == 0:
+		x = math.Ldexp(fraction, -24)
+	case exponent < 0x1f:
+		x = math.Ldexp(1024+fraction, exponent-25)
+	case fraction == 0:
+		x = math.Inf(1)
+	default:
+		x = math.NaN()
+	}
+	return appendFloat(out, math.Copysign(x, float64(int16(half))), 64)
 }
 
 func signed(v parquet.Value) int64 {

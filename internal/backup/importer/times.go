@@ -16,15 +16,18 @@ type calendar struct {
 	legacy, legacyInt96 bool
 	// DuckDB's infinity is the greatest integer. In nanoseconds that is an ordinary time to other writers.
 	duckDB bool
+	// Spark's INT96 is an instant. Other writers may mean a time in any zone by it, and do not say which.
+	spark bool
 }
 
-func calendarOf(file *parquet.File) calendar {
-	spark, bySpark := file.Lookup("org.apache.spark.version")
-	_, legacy := file.Lookup("org.apache.spark.legacyDateTime")
-	_, legacyInt96 := file.Lookup("org.apache.spark.legacyINT96")
+func calendarOf(f footer) calendar {
+	spark, bySpark := f.lookup("org.apache.spark.version")
+	_, legacy := f.lookup("org.apache.spark.legacyDateTime")
+	_, legacyInt96 := f.lookup("org.apache.spark.legacyINT96")
+	_, hasSparkSchema := f.lookup(sparkSchemaKey) // Spark 2 gave no version.
 	return calendar{
 		legacy: legacy || bySpark && spark < "3.0.0", legacyInt96: legacyInt96 || bySpark && spark < "3.1.0", // Spark compares them as texts too.
-		duckDB: strings.HasPrefix(file.Metadata().CreatedBy, "DuckDB"),
+		duckDB: strings.HasPrefix(f.CreatedBy, "DuckDB"), spark: bySpark || hasSparkSchema && strings.HasPrefix(f.CreatedBy, "parquet-mr"),
 	}
 }
 
@@ -36,7 +39,8 @@ var (
 		"or write the file again with spark.sql.parquet.datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED")
 )
 
-func (c calendar) appendDate(out []byte, days int64) ([]byte, error) {
+func (c calendar) appendDate(out []byte, v parquet.Value) ([]byte, error) {
+	days := signed(v)
 	if days == math.MaxInt32 || days == -math.MaxInt32 {
 		return appendInfinity(out, days)
 	}
@@ -63,13 +67,31 @@ func (c calendar) appendTimestamp(out []byte, v parquet.Value, t *format.Timesta
 	}
 }
 
-// appendInt96 appends Spark's timestamp, which has nanoseconds and then a Julian day.
-func (c calendar) appendInt96(out []byte, t [3]uint32) ([]byte, error) {
-	at := time.Unix((int64(t[2])-julianDayOf1970)*secondsPerDay, int64(t[1])<<32|int64(t[0])).UTC()
-	if c.legacyInt96 && at.Before(firstModernTime) {
+// appendInt96 appends an older kind of timestamp, which has nanoseconds and then a Julian day.
+func (c calendar) appendInt96(out []byte, v parquet.Value) ([]byte, error) {
+	t := v.Int96()
+	day, nanoseconds := int64(int32(t[2])), int64(t[1])<<32|int64(t[0])
+	switch at := time.Unix((day-julianDayOf1970)*secondsPerDay, nanoseconds).UTC(); {
+	case day < 0: // Spark's count wraps round near the year 290,000.
+		return nil, errors.New("it is outside the times that INT96 can hold: export it as a string")
+	case c.legacyInt96 && at.Before(firstModernTime):
 		return nil, errLegacyCalendar
+	case c.spark:
+		return appendText(out, at.Format(time.RFC3339Nano))
+	default:
+		return appendText(out, at.Format(timestampLayout))
 	}
-	return appendText(out, at.Format(timestampLayout))
+}
+
+func (c calendar) appendClock(out []byte, v parquet.Value, t *format.TimeType) ([]byte, error) {
+	at := instant(v, t.Unit)
+	if at.Unix() < 0 || at.Unix() >= secondsPerDay { // fastparquet stores durations as times.
+		return nil, errors.New("it is not a time of day, and may be a duration: export it as a number or a string")
+	}
+	if t.IsAdjustedToUTC && c.duckDB { // Arrow and others have said so of every time of day.
+		return appendText(out, at.Format(clockLayout)+"Z")
+	}
+	return appendText(out, at.Format(clockLayout))
 }
 
 func appendInfinity(out []byte, sign int64) ([]byte, error) {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
@@ -15,7 +14,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/imported"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -25,27 +23,20 @@ const (
 	Overwrite = "overwrite"
 )
 
-var (
-	// ErrUndecided ends an import whose Options must say what to do with existing keys. Running it again unchanged cannot help.
-	ErrUndecided = errors.New("give --existing keep to add only rows whose keys are not known to have been written, or --existing overwrite to put every row of the file in place")
-	// ErrOldStore ends an import that must know of deletions, at a store that cannot tell of them.
-	ErrOldStore = errors.New("a store of an earlier release cannot say which keys have been deleted: upgrade the stores, or give --existing overwrite")
-)
+// ErrUndecided ends an import whose Options must say what to do with existing keys. Running it again unchanged cannot help.
+var ErrUndecided = errors.New("give --existing keep to add only rows whose keys are not known to have been written, or --existing overwrite to put every row of the file in place")
 
 // plan decides which rows the import may write, and records it unless it is refused.
 func (f *File) plan(ctx context.Context, db *kv.DB, admin *client.Admin) error {
-	var record *pb.ImportsRecord // Nil if the cluster keeps none.
-	err := f.retry(ctx, func() error {
-		status, err := admin.Status(ctx)
-		if err == nil && version.Cluster(status.ClusterVersion) >= version.Recorded {
-			record, err = admin.Imports(ctx)
-		}
+	var record *pb.ImportsRecord
+	err := f.retry(ctx, func() (err error) {
+		record, err = admin.Imports(ctx)
 		return err
 	})
 	if err == nil && f.options.Existing != Overwrite {
 		f.newRows, err = f.findNewRows(ctx, db, admin, record)
 	}
-	if err != nil || record == nil {
+	if err != nil {
 		return err
 	}
 	return f.retry(ctx, func() error { return admin.BeginImport(ctx, f.keys) })
@@ -97,8 +88,8 @@ func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, 
 		case firstWritten <= status.Horizon:
 			return fmt.Errorf("nothing was written, since keys of this file were written as early as %s, and the cluster's history no longer shows whether %q has been deleted since: %w",
 				firstWritten.Time().Format(client.TimeLayout), missing, ErrUndecided)
-		case record != nil && record.UnknownAfter != nil && timestamp.TS(*record.UnknownAfter) < status.Horizon:
-			return fmt.Errorf("nothing was written, since the cluster has been restored or rebuilt, and cannot tell whether this file was imported before and %q has been deleted since; "+
+		case imported.KnownUntil(record) < status.Horizon:
+			return fmt.Errorf("nothing was written, since the cluster was created by an earlier release, restored or rebuilt, and so cannot tell whether this file was imported before and %q has been deleted since; "+
 				"for a new file, either choice imports it all: %w", missing, ErrUndecided)
 		}
 		return nil
@@ -117,9 +108,6 @@ func oldestChanges(ctx context.Context, db *kv.DB, ts timestamp.TS, rows []row) 
 		}
 	}))
 	entries, err := snapshot.BatchGet(ctx, keysOf(rows))
-	if err != nil && strings.Contains(err.Error(), "reads do not return commit timestamps") {
-		return nil, ErrOldStore
-	}
 	changes := make(map[string]timestamp.TS, len(entries))
 	for key, entry := range entries {
 		changes[key] = timestamp.TS(binary.BigEndian.Uint64(entry.Value))

@@ -1,0 +1,125 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+)
+
+// encoding/csv knows no escapes, and does not tell "" from an empty cell, which is how exports tell a text from a null.
+
+// A cell is one of a record of CSV.
+type cell struct {
+	text    string
+	written string // As the file has it, with any quotes and escapes.
+	quoted  bool
+}
+
+var (
+	errQuotes   = errors.New("extraneous or missing quote")
+	errLongCell = fmt.Errorf("a cell is too long, since a value may have %d bytes: check its quotes", change.MaxValueBytes)
+)
+
+func withoutEnding(line []byte) []byte {
+	return bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'})
+}
+
+// A cellReader cuts records into cells.
+type cellReader struct {
+	dialect
+	in *lines
+	// rest is what is left of the current line.
+	rest []byte
+	// text and written are those of the current cell.
+	text, written []byte
+	// crlf says that the first line ends so. A line break in a cell has then become CRLF with all the others.
+	crlf bool
+}
+
+// readRecord returns the cells of the record that begins with a line, and reads any further lines of it.
+func (r *cellReader) readRecord(line []byte, cells []cell) ([]cell, error) {
+	for r.rest = line; ; r.rest = r.rest[len(r.delimiter):] {
+		r.text, r.written = r.text[:0], r.written[:0]
+		quoted := r.quotesEnclose && bytes.HasPrefix(r.rest, []byte{'"'})
+		if err := r.readCell(quoted); err != nil {
+			return nil, err
+		}
+		c := cell{written: string(r.written), quoted: quoted}
+		if c.text = c.written; len(r.text) != len(r.written) {
+			c.text = string(r.text)
+		}
+		if cells = append(cells, c); !bytes.HasPrefix(r.rest, r.delimiter) {
+			return cells, nil
+		}
+	}
+}
+
+func (r *cellReader) readCell(quoted bool) error {
+	if quoted {
+		r.take(1)
+	}
+	for inQuotes := quoted; inQuotes || !r.atEndOfCell(); {
+		if len(r.rest) == 0 { // Only within quotes.
+			return cmp.Or(r.in.Err(), errQuotes)
+		}
+		switch b := r.rest[0]; {
+		case inQuotes && bytes.HasPrefix(r.rest, []byte(`""`)):
+			r.take(2, '"')
+		case inQuotes && b == '"':
+			r.take(1)
+			inQuotes = false
+		case !inQuotes && quoted && b == '\r':
+			return errCarriageReturns
+		case !inQuotes && (quoted || b == '"' && r.quotesEnclose):
+			return errQuotes
+		case b == '\\' && (r.escapes || inQuotes && r.quotedEscapes):
+			if err := r.readEscape(); err != nil {
+				return err
+			}
+		case b == '\r' && r.crlf && bytes.HasPrefix(r.rest, []byte("\r\n")):
+			r.take(2, '\n')
+		default:
+			r.take(1, b)
+		}
+		if len(r.written) > maxLineBytes {
+			return errLongCell
+		}
+	}
+	return nil
+}
+
+func (r *cellReader) atEndOfCell() bool {
+	return len(r.rest) <= 2 && len(withoutEnding(r.rest)) == 0 || r.rest[0] == r.delimiter[0] && bytes.HasPrefix(r.rest, r.delimiter)
+}
+
+// take moves past n bytes of the cell, which stand for some text. If they end with a line break, the cell goes on in the next line.
+func (r *cellReader) take(n int, text ...byte) {
+	r.text, r.written = append(r.text, text...), append(r.written, r.rest[:n]...)
+	if r.rest = r.rest[n:]; len(r.rest) == 0 && r.written[len(r.written)-1] == '\n' && r.in.Scan() {
+		r.rest = r.in.Bytes()
+	}
+}
+
+func (r *cellReader) readEscape() error {
+	if len(r.rest) < 2 {
+		return errors.New("the file ends with a backslash, amid an escape")
+	}
+	next := r.rest[1]
+	meaning, known := unescape(next)
+	switch {
+	case !r.escapes && next != '"' && next != '\\':
+		r.take(1, '\\')
+	case r.crlf && string(r.rest) == "\\\r\n":
+		r.take(3, '\n')
+	case known:
+		r.take(2, meaning)
+	default:
+		if r.take(2); string(r.written) != nullMark || !r.atEndOfCell() {
+			return fmt.Errorf("a backslash before %q is no escape of PostgreSQL's or MySQL's: give --escapes none if backslashes are part of the cells", next)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package importer
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"strings"
+	"testing"
+	"unicode/utf8"
+)
+
+func TestExportsKeepTheirNullsAndTheirText(t *testing.T) {
+	t.Parallel()
+	tabs := Options{Delimiter: '\t'}
+	for name, c := range map[string]struct {
+		o             Options
+		content, want string
+	}{
+		"PostgreSQL's and DuckDB's CSV": {Options{}, "id,a,b,c,d\n1,,\"\",NULL,\"x\r\ny\"\n", `"a":null,"b":"","c":"NULL","d":"x\r\ny"`},
+		"a spreadsheet's":               {Options{Delimiter: ';'}, "id;a;b;c\r\n1;;\"x;\"\"\";C:\\new\r\n", `"a":null,"b":"x;\"","c":"C:\\new"`},
+		"CRLF throughout":               {Options{}, "id,a\r\n1,\"x\r\ny\"\r\n", `"a":"x\ny"`},
+		"PostgreSQL's text":             {tabs, "id\ta\tb\tc\td\n1\t\\N\t\t\\\\N\t5\" x\\ty\\r\\n\n", `"a":null,"b":"","c":"\\N","d":"5\" x\ty\r\n"`},
+		"MySQL's, without a header":     {Options{Delimiter: '\t', Columns: []string{"id", "a", "b"}}, "1\t\\N\tx\\\ty\\\n\\0\n", `"a":null,"b":"x\ty\n\u0000"`},
+		"MySQL's with quotes":           {Options{Quotes: QuotesEnclose, Escapes: MySQLEscapes}, "id,a,b,c\n1,\\N,\"\",\"5\\\", \\\\\"\n", `"a":null,"b":"","c":"5\", \\"`},
+		"the mysql client's":            {Options{Delimiter: '\t', Escapes: MySQLEscapes, Nulls: []string{"NULL"}}, "id\ta\tb\n1\tNULL\t\"x\\ny\"\n", `"a":null,"b":"\"x\ny\""`},
+		"Spark's":                       {Options{Escapes: SparkEscapes}, "id,a,b,c,d\n1,,\"\",\"x\\\"\\\\\",a\\\\b\n", `"a":null,"b":"","c":"x\"\\","d":"a\\\\b"`},
+		"R's":                           {Options{Delimiter: '\t', Nulls: []string{"NA"}}, "\"id\"\t\"a\"\t\"b\"\n1\tNA\t\"NA\"\n", `"a":null,"b":"NA"`},
+		"quotes around everything":      {Options{Nulls: []string{`""`}}, "\"id\",\"a\"\n\"1\",\"\"\n", `"a":null`},
+		"plain text with tabs":          {tabs, "id\ta\tb\t\n1\tC:\\new\\dir\t5\" \t\n", `"a":"C:\\new\\dir","b":"5\" "`},
+	} {
+		c.o.Format = CSV
+		if got, want := outcome(t, c.content, c.o), `p/1 {"id":"1",`+c.want+`};`; got != want {
+			t.Errorf("%s gives\n%s, not\n%s", name, got, want)
+		}
+	}
+}
+
+func TestACellInDoubtIsRefusedUntilItsAdviceIsFollowed(t *testing.T) {
+	t.Parallel()
+	advice := map[string]Options{
+		"--quotes csv": {Quotes: QuotesEnclose}, "--quotes text": {Quotes: QuotesAreText},
+		"--escapes postgres": {Escapes: PostgresEscapes}, "--escapes mysql": {Escapes: MySQLEscapes}, "--escapes spark": {Escapes: SparkEscapes},
+		"--escapes none": {Escapes: NoEscapes}, `--null '\N'`: {Nulls: []string{`\N`}}, "--null ''": {Nulls: []string{""}},
+	}
+	for _, c := range []struct {
+		delimiter rune
+		cell      string
+		meanings  map[string]string
+	}{
+		{'\t', ``, map[string]string{"--quotes csv": `null`, "--escapes postgres": `""`, "--quotes text": `""`}},
+		{'\t', `"a"`, map[string]string{"--quotes csv": `"a"`, "--escapes postgres": `"\"a\""`, "--quotes text": `"\"a\""`}},
+		{'|', `C:\new`, map[string]string{"--quotes csv": `"C:\\new"`, "--escapes postgres": `"C:\new"`, "--quotes text": `"C:\\new"`}},
+		{',', `\N`, map[string]string{"--escapes mysql": `null`, `--null '\N'`: `null`, "--null ''": `"\\N"`}},
+		{',', `"a\\b"`, map[string]string{"--escapes spark": `"a\\b"`, "--escapes none": `"a\\\\b"`}},
+		{',', `"5\" x"`, map[string]string{"--escapes spark": `"5\" x"`}},
+		{';', "\"a\nb\"", map[string]string{"--quotes csv": `"a\nb"`}},
+	} {
+		content := strings.ReplaceAll("id#x\n1#"+c.cell+"\n", "#", string(c.delimiter))
+		refusal := outcome(t, content, Options{Format: CSV, Delimiter: c.delimiter})
+		for flag, want := range c.meanings {
+			o := advice[flag]
+			o.Format, o.Delimiter = CSV, c.delimiter
+			if got := outcome(t, content, o); !strings.HasPrefix(refusal, "line 2: ") || !strings.Contains(refusal, flag) || got != `p/1 {"id":"1","x":`+want+`};` {
+				t.Errorf("%q gives %s, and with %s %s", content, refusal, flag, got)
+			}
+		}
+	}
+}
+
+// The standard library is the reference for CSV proper.
+func FuzzACellComesBackFromCSV(f *testing.F) {
+	for _, text := range []string{"a", " a,\"b\"\n", "\n\n\ufeffa", `\N`, "a\r\nb\r", "é"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if text == "" || !utf8.ValidString(text) {
+			return
+		}
+		var content strings.Builder
+		must(t, csv.NewWriter(&content).WriteAll([][]string{{"id", "x"}, {"1", text}}))
+		got := outcome(t, content.String(), Options{Format: CSV, Escapes: NoEscapes})
+		var row struct{ X string }
+		if err := json.Unmarshal([]byte(strings.TrimSuffix(strings.TrimPrefix(got, "p/1 "), ";")), &row); err != nil || row.X != text {
+			t.Errorf("%q gives %s", text, got)
+		}
+	})
+}
