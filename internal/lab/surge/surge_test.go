@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/affinity"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/lab/note"
@@ -89,19 +90,20 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 	}
 }
 
-// run uses the cores from first on.
+// run uses the cores that this process may use, from the first on.
 func (o overload) run(t *testing.T, first int) {
 	if runtime.NumCPU() < coresEach { // The nodes then share their cores with the flood.
 		o.issue = cmp.Or(o.issue, slowCheckpoint)
 	}
-	core := func(n int) int { return min(first+n, runtime.NumCPU()-1) }
-	cores := fmt.Sprintf("%d-%d/%d/%d-%d", core(0), core(o.storeCores-1), core(o.storeCores), core(o.storeCores+1), core(coresEach-1))
+	allowed := must(affinity.Allowed())
+	core := func(n int) int { return allowed[min(first+n, len(allowed)-1)] }
+	sets := fmt.Sprintf("%d-%d/%d/%d-%d", core(0), core(o.storeCores-1), core(o.storeCores), core(o.storeCores+1), core(coresEach-1))
 	surge := filepath.Join(t.TempDir(), "surge")
 	if out, err := exec.Command("go", "build", "-o", surge, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	command := func(args string) *exec.Cmd {
-		return exec.CommandContext(t.Context(), surge, append([]string{"-quiet", "-binary", clustertest.Binary(t), "-cores", cores}, strings.Fields(args)...)...)
+		return exec.CommandContext(t.Context(), surge, append([]string{"-quiet", "-binary", clustertest.Binary(t), "-cores", sets}, strings.Fields(args)...)...)
 	}
 	if strings.Contains(o.args, ordinary) {
 		// Through the stock client, so that a fault of ours cannot lower its own bar.

@@ -3,14 +3,11 @@
 package verify
 
 import (
-	"os"
 	"runtime"
-	"strconv"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/rangefeed/rangefeed/internal/lab/affinity"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
@@ -37,34 +34,18 @@ func TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores(t *testing.T) {
 // onTwoCores is given another pair by each test, since the tests may run side by side in processes of their own.
 func onTwoCores(t *testing.T, pair int, test func(*testing.T)) {
 	clustertest.Binary(t)
-	var all, two unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &all); err != nil {
+	all, err := affinity.Allowed()
+	if err == nil {
+		err = affinity.ConfineProcess([]int{all[2*pair%len(all)], all[(2*pair+1)%len(all)]})
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
-	var cores []int
-	for core := 0; len(cores) < all.Count(); core++ {
-		if all.IsSet(core) {
-			cores = append(cores, core)
+	defer func() {
+		if err := affinity.ConfineProcess(all); err != nil {
+			t.Error(err)
 		}
-	}
-	two.Set(cores[2*pair%len(cores)])
-	two.Set(cores[(2*pair+1)%len(cores)])
-	confine(t, &two)
-	defer confine(t, &all)
+	}()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	test(t)
-}
-
-// confine keeps this process, and those that it starts, to some cores.
-func confine(t *testing.T, cores *unix.CPUSet) {
-	for range 2 { // A thread may begin during the first pass.
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			_ = unix.SchedSetaffinity(id, cores) // It may have ended.
-		}
-	}
 }
