@@ -16,6 +16,7 @@ import (
 func TestUpStartsEveryStoreOfAKeptClusterOrSaysThatItDoesNot(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Dir: t.TempDir(), Controls: 3, Stores: 4})
+	clustertest.KeepAddresses(t, c.Dir)
 	if err := c.Close(); err != nil {
 		t.Fatal(err)
 	}

@@ -52,6 +52,7 @@ func TestUpServesTheDefaultAddressesKeepsItsDataAndTakesItsNodesWithIt(t *testin
 	}
 	dir := t.TempDir()
 	up, pids := startUp(t, dir)
+	clustertest.KeepAddresses(t, dir)
 	if code, _, stderr := runLine(t, "kv put load/17 booked"); code != exitOK || len(pids) != 8 || !answers(defaultCapture) {
 		t.Errorf("%d nodes; %s", len(pids), stderr)
 	}

@@ -5,7 +5,6 @@ package operator
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -68,15 +67,14 @@ scrape_configs:
   - {job_name: rangefeed, scheme: https, tls_config: {ca_file: %q, cert_file: %q, key_file: %q}, static_configs: [{targets: [%s]}]}`,
 		must(filepath.Abs(alertsFile)), ca, cert, key, strings.Join(targets, ", "))
 	check(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), config, 0o600))
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	free.Close()
+	address := clustertest.FreeAddress(t)
 	cmd := exec.CommandContext(t.Context(), "prometheus", "--config.file", filepath.Join(dir, "prometheus.yml"),
-		"--storage.tsdb.path", dir, "--web.listen-address", free.Addr().String())
+		"--storage.tsdb.path", dir, "--web.listen-address", address)
 	check(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })
 
 	return func(query string) error {
-		resp, err := http.PostForm("http://"+free.Addr().String()+"/api/v1/query", url.Values{"query": {query}})
+		resp, err := http.PostForm("http://"+address+"/api/v1/query", url.Values{"query": {query}})
 		if err != nil {
 			return err
 		}

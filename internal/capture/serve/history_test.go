@@ -24,6 +24,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -128,6 +129,7 @@ func TestAMergedFeedGoesOnThroughARestartAndEndsAtARestore(t *testing.T) {
 
 func TestAReaderEndsOnceEveryListedAddressIsAnotherClusters(t *testing.T) {
 	w := newWorld(t)
+	w.listen = clustertest.FreeAddress(t)
 	r := w.read(w.dial(client.Config{}, w.start(unsharded)), client.Options{})
 	must(r.Next(testContext(t)))
 	other := newWorld(t)
@@ -144,6 +146,7 @@ func TestAReaderEndsOnceEveryListedAddressIsAnotherClusters(t *testing.T) {
 // A sink makes calls before it reads and before each commit, so it might never get as far as its reader's error.
 func TestACallEndsOnceEveryListedAddressIsAnotherClusters(t *testing.T) {
 	w := newWorld(t)
+	w.listen = clustertest.FreeAddress(t)
 	c := w.dial(client.Config{}, w.start(unsharded))
 	must(c.Shards(testContext(t)))
 	other := newWorld(t)

@@ -77,7 +77,7 @@ func New(cfg Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("make the cluster's directory: %w", err)
 	}
-	c.ports = &portBook{path: filepath.Join(c.Dir, "addresses.json")}
+	c.ports = newPortBook(c.Dir)
 	if err := c.layOut(); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

@@ -24,6 +24,7 @@ func TestADirectoryKeepsItsAddressesAndHasOneUser(t *testing.T) {
 	if _, err := cluster.New(cfg); err == nil || !strings.Contains(err.Error(), "running already") {
 		t.Errorf("a second user got %v", err)
 	}
+	clustertest.KeepAddresses(t, cfg.Dir)
 	if err := first.Close(); err != nil {
 		t.Fatal(err)
 	}

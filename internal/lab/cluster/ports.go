@@ -8,13 +8,16 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
+	"time"
 )
 
 const (
 	maxPortTries = 1000
 	// minPorts leaves room for many clusters at once.
 	minPorts = 2000
+	markWait = time.Second
 )
 
 // A portRange includes both its ends.
@@ -46,11 +49,16 @@ func listeningPorts(outgoing portRange) portRange {
 //
 // It holds the UDP twin of every TCP port. That marks the port as taken for
 // the other clusters on this machine while its node is down, and the kernel
-// drops the mark however this process ends.
+// drops the mark however this process ends. Only even ports are handed out, since
+// the next UDP port marks one that is kept for a cluster which has been closed.
 type portBook struct {
 	path  string
 	addrs map[string]string
 	marks []net.PacketConn
+}
+
+func newPortBook(dir string) *portBook {
+	return &portBook{path: filepath.Join(dir, "addresses.json")}
 }
 
 func (b *portBook) load() error {
@@ -81,7 +89,7 @@ func (b *portBook) save() error {
 
 func (b *portBook) address(name string) (string, error) {
 	if addr, ok := b.addrs[name]; ok {
-		if err := b.claim(addr); err != nil {
+		if err := briefly(func() error { return b.claim(addr) }); err != nil {
 			return "", fmt.Errorf("%s needs its old address back; is this cluster running already? %w", name, err)
 		}
 		return addr, nil
@@ -96,12 +104,63 @@ func (b *portBook) address(name string) (string, error) {
 func (b *portBook) claimAny() (addr string, err error) {
 	ports := listeningPorts(outgoingPorts())
 	for range maxPortTries {
-		addr = fmt.Sprintf("127.0.0.1:%d", ports.low+rand.IntN(ports.high-ports.low+1))
-		if err = b.claim(addr); err == nil {
+		addr = fmt.Sprintf("127.0.0.1:%d", (ports.low+1+rand.IntN(ports.high-ports.low-1))&^1)
+		if err = b.claimNew(addr); err == nil {
 			return addr, nil
 		}
 	}
 	return "", fmt.Errorf("find a free port: %w", err)
+}
+
+// claimNew claims an address that nobody has, or keeps.
+func (b *portBook) claimNew(addr string) error {
+	probe, err := markKept(addr)
+	if err != nil {
+		return err
+	}
+	return errors.Join(probe.Close(), b.claim(addr))
+}
+
+// briefly tries to take a mark for up to markWait. Another process may be probing
+// it, and a child that is being forked holds even a closed one until it has started.
+func briefly(try func() error) error {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if err := try(); err == nil || time.Since(began) > markWait {
+			return err
+		}
+	}
+}
+
+func markKept(addr string) (net.PacketConn, error) {
+	next, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return nil, err
+	}
+	next.Port++
+	return net.ListenUDP("udp", next)
+}
+
+// KeepAddresses keeps other clusters from taking the addresses of the one in dir, while
+// it is closed and until release is called. Call it while that cluster is still open.
+func KeepAddresses(dir string) (release func(), err error) {
+	b := newPortBook(dir)
+	if err := b.load(); err != nil {
+		return nil, err
+	}
+	for _, addr := range b.addrs {
+		err := briefly(func() error {
+			mark, err := markKept(addr)
+			if err == nil {
+				b.marks = append(b.marks, mark)
+			}
+			return err
+		})
+		if err != nil {
+			b.release()
+			return nil, err
+		}
+	}
+	return b.release, nil
 }
 
 func (b *portBook) claim(addr string) error {

@@ -13,7 +13,9 @@ import (
 func TestThreeControlNodesThatAreGivenCertificatesServeOrSayWhyNot(t *testing.T) {
 	t.Parallel()
 	cfg := cluster.Config{Binary: clustertest.Binary(t), Dir: t.TempDir(), Controls: 3}
-	if err := clustertest.Start(t, cfg).Close(); err != nil {
+	plain := clustertest.Start(t, cfg)
+	clustertest.KeepAddresses(t, cfg.Dir)
+	if err := plain.Close(); err != nil {
 		t.Fatal(err)
 	}
 	cfg.TLS = true

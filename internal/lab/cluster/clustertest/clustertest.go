@@ -40,6 +40,18 @@ var (
 	})
 )
 
+// builtVariable names the directory in which BuildAll has left the binaries.
+const builtVariable = "RANGEFEED_TEST_BINARIES"
+
+// BuildAll builds the binaries once for many processes of tests. It returns an entry for their environment.
+func BuildAll() (string, error) {
+	current, err := buildCurrent()
+	if err == nil {
+		_, err = buildPrevious()
+	}
+	return builtVariable + "=" + filepath.Dir(current), err
+}
+
 func mustBuild(t testing.TB, build func() (string, error)) string {
 	t.Helper()
 	path, err := build()
@@ -103,9 +115,33 @@ func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
 	return c
 }
 
+// KeepAddresses lets a test close the cluster in dir, and open it again, without losing a port to another test meanwhile.
+func KeepAddresses(t testing.TB, dir string) {
+	t.Helper()
+	release, err := cluster.KeepAddresses(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+}
+
+// FreeAddress returns a loopback address that no other test takes, even while nothing listens on it.
+func FreeAddress(t testing.TB) string {
+	t.Helper()
+	addr, release, err := cluster.ReserveAddress()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	return addr
+}
+
 // build shares one binary among the packages of a test run: the first links
 // it, and the others wait for the lock and find it up to date.
 func build(name, linkerFlags string) (string, error) {
+	if dir := os.Getenv(builtVariable); dir != "" {
+		return filepath.Join(dir, name), nil
+	}
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
