@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
@@ -138,9 +139,12 @@ func totalsEqualTheStores(t billingTrial) {
 		closeSome(sinks)
 	}
 
-	rows, _ := t.conn.Query(t.Context(), `SELECT period_end FROM totals_closed_periods WHERE count > 0 ORDER BY 1`)
-	ends, err := pgx.CollectRows(rows, pgx.RowTo[time.Time])
-	must(t, err, atLeast(len(ends), 6))
+	var ends []time.Time
+	eventually(t, "six periods with changes are closed", func() (err error) {
+		rows, _ := t.conn.Query(t.Context(), `SELECT period_end FROM totals_closed_periods WHERE count > 0 ORDER BY 1`)
+		ends, err = pgx.CollectRows(rows, pgx.RowTo[time.Time])
+		return errors.Join(err, atLeast(len(ends), 6))
+	})
 	for _, end := range ends {
 		bill, state := documentedQueries(t, t.sink, t.invoices, end)
 		totals := map[string]*big.Rat{}

@@ -22,13 +22,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
-var (
-	stormLength = flag.Duration("storm", 15*time.Second, "how long TestBillsAreRightOrAnErrorInAStorm goes on")
-	stormSeed   = flag.Uint64("storm-seed", rand.Uint64(), "chooses its faults")
-)
+var stormLength = flag.Duration("storm", 15*time.Second, "how long TestBillsAreRightOrAnErrorInAStorm goes on")
 
 // A reading is a total that a reader was given for the period that ends at some time.
 type reading struct {
@@ -50,9 +48,8 @@ type storm struct {
 
 func TestBillsAreRightOrAnErrorInAStorm(test *testing.T) {
 	test.Parallel()
-	test.Log("-storm-seed", *stormSeed)
 	p := startPostgres(test)
-	t := &storm{billingTrial: billingTrial{newMirrorTrial(test, startLab(test), p, "storm"), p, p.connect(test)}, random: rand.New(rand.NewPCG(*stormSeed, 0)), scale: 2}
+	t := &storm{billingTrial: billingTrial{newMirrorTrial(test, startLab(test), p, "storm"), p, p.connect(test)}, random: chance.Of(test), scale: 2}
 	must(t, t.conn.QueryRow(t.Context(), `SHOW data_directory`).Scan(&t.data), t.bill(t.random.Perm(300)...))
 	t.keepBilling(300)
 	t.edit()
@@ -65,7 +62,7 @@ func TestBillsAreRightOrAnErrorInAStorm(test *testing.T) {
 	answers := make([][]reading, 6)
 	for i := range answers {
 		level := []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}[i%3]
-		random := rand.New(rand.NewPCG(*stormSeed, uint64(1+i)))
+		random := chance.Stream(test, fmt.Sprint("reader ", i))
 		readers.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 				answers[i] = append(answers[i], t.read(ctx, level, random)...)

@@ -15,22 +15,14 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
 
-var (
-	restartRounds = flag.Int("restart-rounds", 4, "rounds of the tests that restart control nodes at random")
-	restartSeed   = flag.Uint64("restart-seed", rand.Uint64(), "seed of those tests")
-)
-
-func seeded(t *testing.T) *rand.Rand {
-	note.Printf(t, "-restart-seed %d", *restartSeed)
-	return rand.New(rand.NewPCG(*restartSeed, 0))
-}
+var restartRounds = flag.Int("restart-rounds", 4, "rounds of the tests that restart control nodes at random")
 
 func upTo(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))
@@ -40,7 +32,7 @@ func upTo(random *rand.Rand, limit time.Duration) time.Duration {
 // three is killed, paused and started. Holds and timestamps are taken throughout.
 func TestOneOldControlDiskAmidRandomRestartsLosesNothing(t *testing.T) {
 	t.Parallel()
-	random := seeded(t)
+	random := chance.Of(t)
 	c := clustertest.Start(t, cluster.Config{Controls: 3})
 	admin, saved := adminOf(t, c), t.TempDir()
 	link := must(uplink.New(uplink.Config{Addresses: c.ControlAddrs(), Dial: controltest.Dial}))(t)
@@ -141,7 +133,7 @@ func TestOneOldControlDiskAmidRandomRestartsLosesNothing(t *testing.T) {
 // The new member runs, with little or no log, and one of the two must elect a leader with it.
 func TestBothOthersCrashWhileANodeRejoins(t *testing.T) {
 	t.Parallel()
-	random := seeded(t)
+	random := chance.Of(t)
 	c := clustertest.Start(t, cluster.Config{Controls: 3})
 	for round := range *restartRounds {
 		order := random.Perm(3)

@@ -4,6 +4,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/fstest"
 )
 
 type overheard struct {
@@ -32,5 +33,34 @@ func TestTheLoggedSeedMakesTheSameChoicesAgain(t *testing.T) {
 	}
 	if other, _ := run(""); other == first {
 		t.Errorf("two runs without a seed both chose %v", first)
+	}
+}
+
+// A namesake is another run of the test with some name.
+type namesake struct {
+	testing.TB
+	name string
+}
+
+func (n namesake) Name() string { return n.name }
+
+func TestTheSeedFollowsFromTheSourcesAndTheName(t *testing.T) {
+	t.Setenv(variable, "")
+	choose := func(source, page, name string) (choice uint64) {
+		entry, err := FromSources(fstest.MapFS{"a/b.go": {Data: []byte(source)}, "README.md": {Data: []byte(page)}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		key, value, _ := strings.Cut(entry, "=")
+		t.Setenv(key, value)
+		t.Run("", func(t *testing.T) { choice = Of(namesake{t, name}).Uint64() })
+		return choice
+	}
+	first := choose("package a", "A page", "TestA")
+	if choose("package a", "Another page", "TestA") != first {
+		t.Error("the same sources and name gave another seed")
+	}
+	if choose("package b", "A page", "TestA") == first || choose("package a", "A page", "TestB") == first {
+		t.Error("other sources, or another name, gave the same seed")
 	}
 }
