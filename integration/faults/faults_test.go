@@ -17,7 +17,7 @@ import (
 )
 
 // coresEach is what a run must have to itself before another goes beside it.
-const coresEach = 16
+const coresEach = 6
 
 func TestPromisesHold(t *testing.T) {
 	var runs sync.WaitGroup

@@ -8,7 +8,7 @@ import (
 )
 
 // An oracle that wakes from a pause reads its own clock before it has heard its peers' again.
-// This sleeps for eleven minutes, so make test-integration runs it beside the other tests.
+// This sleeps for eleven minutes, and so is the first test that the scheduler starts.
 func TestOneWrongClockChangesNothingAfterALongPause(t *testing.T) {
 	tg := startLeapTarget(t, 3)
 	status, err := tg.admin.Status(t.Context())
