@@ -39,19 +39,24 @@ func TestTheSizeOfAReopenedEngineHasItsValues(t *testing.T) {
 	}
 }
 
+// saidToBeFull takes every write, so that only the engine refuses any.
+type saidToBeFull struct{ vfs.FS }
+
+func (saidToBeFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 40, UsedBytes: 1<<40 - 1}, nil
+}
+
 func TestAFileOfValuesThatRunsOutOfRoomIsWholeOrRefused(t *testing.T) {
 	t.Parallel()
-	disk := newSmallDisk(vfs.NewMem(), 1<<40)
+	disk := saidToBeFull{vfs.NewMem()}
 	e, err := OpenPebble(PebbleConfig{Dir: "data", FS: disk, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }})
 	check(t, err)
 	defer e.Close()
 	whole, refused := 0, 0
 	for size := 3900; size < 4200; size++ { // Some file fills Pebble's buffer exactly.
-		disk.size.Store(1 << 40)
 		e.starvedAt.Store(nil)
 		f, err := tableFS{disk, e}.Create("data/999999.blob", "pebble-blob-file-rewrite")
 		check(t, err)
-		disk.size.Store(disk.used("data") + 8<<10)
 		w := blob.NewFileWriter(999999, objstorageprovider.NewFileWritable(f), blob.FileWriterOptions{})
 		w.AddValue(randomValue(size))
 		if _, err := w.Close(); errors.Is(err, errNoRoom) {
