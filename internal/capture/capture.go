@@ -43,6 +43,9 @@ import (
 // waitNotice is how long control may be missing before the log says so.
 const waitNotice = 5 * time.Second
 
+// feedDir holds the shard, within the node's directory.
+const feedDir = "feed"
+
 // Config is a capture node's own settings.
 type Config struct {
 	Control []string
@@ -171,7 +174,7 @@ var errTimelineEnded = errors.New("the timeline has ended")
 func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err error) {
 	p := &pipeline{timeline: timelines.Current()}
 	fs := disk.Watch(vfs.Default, disk.Hooks{Begin: c.node.WatchDisk})
-	p.shard, err = c.openShard(c.cfg.shard(fs, filepath.Join(c.node.Dir, "feed"), timelines, c.node.Log))
+	p.shard, err = c.openShard(c.cfg.shard(fs, filepath.Join(c.node.Dir, feedDir), timelines, c.node.Log))
 	if err != nil {
 		return err
 	}
@@ -193,6 +196,7 @@ func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err err
 		c.publish(p)
 		g.Go(func() error { return p.previous.Run(ctx) })
 		g.Go(func() error { return p.shard.Run(ctx) })
+		g.Go(func() error { return c.forget(ctx, p.shard) })
 		g.Go(func() error { c.report(ctx, p); return nil })
 		return p.intake.run(ctx)
 	})

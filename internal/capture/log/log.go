@@ -180,7 +180,7 @@ func (l *Log) startSegmentLocked() {
 		l.segments = l.segments[:len(l.segments)-1]
 		l.stats.Bytes -= segmentHeaderBytes
 	}
-	l.segments = append(l.segments, &segment{timeline: l.cfg.Timelines.Current(), base: l.end, end: l.end, from: l.reach, bytes: segmentHeaderBytes, salt: l.salt})
+	l.segments = append(l.segments, &segment{timeline: l.cfg.Timelines.Current(), shard: l.cfg.Shard, base: l.end, end: l.end, from: l.reach, bytes: segmentHeaderBytes, salt: l.salt})
 	l.stats.Bytes += segmentHeaderBytes
 }
 
@@ -189,6 +189,10 @@ func (l *Log) startSegmentLocked() {
 func (l *Log) Flush(maxBytes int64) error {
 	l.flushMu.Lock()
 	defer l.flushMu.Unlock()
+	return l.flush(maxBytes)
+}
+
+func (l *Log) flush(maxBytes int64) error {
 	l.mu.RLock()
 	frames := l.tail[l.written:]
 	l.mu.RUnlock()
@@ -209,18 +213,27 @@ func (l *Log) write(t tailFrame) (err error) {
 		if err := l.closeFile(); err != nil {
 			return err
 		}
-		if l.file, err = l.cfg.FS.Create(l.path(t.segment.base), vfs.WriteCategoryUnspecified); err != nil {
+		if l.file, err = l.create(t.segment); err != nil {
 			return err
 		}
 		l.fileBase = t.segment.base
-		if _, err := l.file.Write(l.encodeHeader(t.segment)); err != nil {
-			return err
-		}
 	}
 	// A vfs.File may scribble on what it writes, and readers share these bytes.
 	l.scratch = append(l.scratch[:0], t.bytes...)
 	_, err = l.file.Write(l.scratch)
 	return err
+}
+
+// create begins a segment's file.
+func (l *Log) create(s *segment) (vfs.File, error) {
+	file, err := l.cfg.FS.Create(l.path(s.base), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := file.Write(s.encodeHeader()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func (l *Log) noteWritten(t tailFrame) {

@@ -160,6 +160,16 @@ func (s *Set) LoseRun(run *Run) (dropped []*Run) {
 	return s.dropRuns(func(r *Run) bool { return r == run })
 }
 
+// LoseRunsFrom gives up every run that begins at or below ts.
+func (s *Set) LoseRunsFrom(ts timestamp.TS) (dropped []*Run) {
+	for _, run := range s.now.runs {
+		if len(run.blocks) > 0 && run.blocks[0].first.TS <= ts {
+			dropped = append(dropped, s.LoseRun(run)...)
+		}
+	}
+	return dropped
+}
+
 // LoseOldest gives up the oldest run or, without one, the oldest full chunk.
 func (s *Set) LoseOldest() (dropped []*Run) {
 	if len(s.now.runs) > 0 {
