@@ -79,7 +79,11 @@ func (c *Client) Ack(ctx context.Context, name string, ts Timestamp) error {
 	if began, _ := c.unloaded.Load(name); began == ts {
 		return nil // The name is held there already, and the cluster would take this for the end of its rows.
 	}
-	return c.ack(ctx, name, ts, nil)
+	err := c.ack(ctx, name, ts, nil)
+	if err == nil {
+		c.acked.Store(name, ts)
+	}
+	return err
 }
 
 func (c *Client) noteLoaded(name string, checkpoint *Checkpoint) {

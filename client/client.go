@@ -93,6 +93,7 @@ type Client struct {
 	loaded    sync.Map // For each consumer that has read a snapshot whole, the Timestamp that says so in its acknowledgements.
 	partial   sync.Map // For each that is amid one, the Timestamp of its last partial checkpoint.
 	unloaded  sync.Map // For each whose snapshot has passed no checkpoint, the Timestamp at which that began.
+	acked     sync.Map // For each, the Timestamp of the last Ack since its last Read.
 	ownConns  *semaphore.Weighted
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64

@@ -11,7 +11,7 @@
 //			apply(change)
 //		}
 //		if b.Checkpoint != nil {
-//			err = c.Ack(ctx, "dispatch", b.Checkpoint.TS)
+//			err = r.Ack(ctx)
 //		}
 //	}
 //

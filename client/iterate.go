@@ -35,28 +35,28 @@ func (r *Reader) Checkpoints(ctx context.Context) iter.Seq2[Checkpoint, error] {
 		r.pass(b)
 		b.Release()
 		return b.Checkpoint == nil || yield(*b.Checkpoint)
-	})
+	}, nil)
 }
 
 // Changes yields a snapshot's rows, and then each change. [Reader.Checkpoint]
 // follows behind. Leaving the loop early closes the Reader, since the rest of
-// the batch would be lost.
+// the batch would be lost. A named consumer calls [Reader.Ack] after each.
 func (r *Reader) Changes(ctx context.Context) iter.Seq2[Change, error] {
 	return items(ctx, r, func(b Batch, yield func(Change) bool) bool {
 		for c := range b.All() {
-			if r.place.give(c); !yield(c) {
+			if r.give(c); !yield(c) {
 				r.abandon()
 				return false
 			}
 		}
 		return true
-	})
+	}, r.ackForCaller)
 }
 
 // Transactions yields whole transactions in commit order, each held in memory.
 // A snapshot's rows come some at a time, as if they were transactions.
-// [Reader.Checkpoint] follows
-// behind. The Reader is closed when the loop ends.
+// [Reader.Checkpoint] follows behind. The Reader is closed when the loop ends.
+// A named consumer calls [Reader.Ack] after each.
 func (r *Reader) Transactions(ctx context.Context) iter.Seq2[Transaction, error] {
 	return func(yield func(Transaction, error) bool) {
 		if r.order != CommitOrder {
@@ -70,7 +70,7 @@ func (r *Reader) Transactions(ctx context.Context) iter.Seq2[Transaction, error]
 				done := *t
 				*t = Transaction{}
 				for _, c := range done.Changes {
-					r.place.give(c)
+					r.give(c)
 				}
 				return len(done.Changes) == 0 || yield(done)
 			}
@@ -89,16 +89,24 @@ func (r *Reader) Transactions(ctx context.Context) iter.Seq2[Transaction, error]
 				open.TS, open.Changes = c.TS, append(open.Changes, c)
 			}
 			return b.Checkpoint == nil || finish(&open)
-		})(yield)
+		}, r.ackForCaller)(yield)
 	}
 }
 
 // items yields what split finds in each batch, and passes a batch's checkpoint
-// only once the caller has had all of that.
-func items[T any](ctx context.Context, r *Reader, split func(Batch, func(T) bool) bool) iter.Seq2[T, error] {
+// only once the caller has had all of that. It then calls passed, unless that is nil.
+func items[T any](ctx context.Context, r *Reader, split func(Batch, func(T) bool) bool, passed func(context.Context) error) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for {
 			b, err := r.receive(ctx)
+			if err == nil {
+				if !split(b, func(item T) bool { return yield(item, nil) }) {
+					return
+				}
+				if r.passCheckpoint(b); b.Checkpoint != nil && passed != nil {
+					err = passed(ctx)
+				}
+			}
 			if err != nil {
 				if !errors.Is(err, io.EOF) {
 					var none T
@@ -106,12 +114,13 @@ func items[T any](ctx context.Context, r *Reader, split func(Batch, func(T) bool
 				}
 				return
 			}
-			if !split(b, func(item T) bool { return yield(item, nil) }) {
-				return
-			}
-			r.passCheckpoint(b)
 		}
 	}
+}
+
+func (r *Reader) give(c Change) {
+	r.place.give(c)
+	r.acks.give(c)
 }
 
 // abandon closes the Reader so that nothing can be read beyond a gap.

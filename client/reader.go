@@ -38,6 +38,7 @@ type Reader struct {
 	reconnects  atomic.Int64
 	// noteLoaded, unless it is nil, is given each checkpoint up to the first whole one.
 	noteLoaded func(*Checkpoint)
+	acks       acks
 }
 
 // Read starts a feed, which lasts until ctx ends or the Reader is closed. It
@@ -64,6 +65,10 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	}
 	r := &Reader{order: o.Order, relayed: relayed != nil, place: at, batches: make(chan Batch, relayed.readAhead()), cancel: cancel, done: make(chan struct{})}
 	if o.Consumer != "" && !r.relayed && !o.Sink {
+		r.acks = acks{client: c, name: o.Consumer, until: o.Until, keepsOwnPlace: o.History != ""}
+		if c.acked.Delete(o.Consumer); o.From != nil {
+			r.acks.owed = *o.From // The name may stand further back, and only the caller may move it past those changes.
+		}
 		r.noteLoaded = func(at *Checkpoint) { c.noteLoaded(o.Consumer, at) }
 	}
 	f := &follower{reader: r, client: c, req: req, relay: relayed, retry: retrier{client: c}, silence: c.cfg.Silence}
@@ -149,12 +154,14 @@ func (r *Reader) pass(b Batch) {
 	if !r.relayed {
 		r.place.giveAll(b)
 	}
+	r.acks.giveBatch(b, r.order)
 	r.passCheckpoint(b)
 }
 
 // passCheckpoint follows the last row or change that the caller is given of b.
 func (r *Reader) passCheckpoint(b Batch) {
 	r.place.pass(b)
+	r.acks.pass(b.Checkpoint)
 	if c := b.Checkpoint; c != nil && r.noteLoaded != nil {
 		if r.noteLoaded(c); !c.Partial {
 			r.noteLoaded = nil
@@ -180,7 +187,10 @@ func (r *Reader) Checkpoint() Timestamp { return r.place.tally.checkpoint }
 //
 // Between two checkpoints it grows by a key, or in KeyOrder by 22 bytes for each change above the
 // checkpoint. Amid a rolling snapshot it has some kilobytes. It then suits only this package, with the same Keys and Order.
-func (r *Reader) History() string { return r.place.String() }
+func (r *Reader) History() string {
+	r.acks.keepsOwnPlace = true
+	return r.place.String()
+}
 
 // Nodes returns the addresses that the Reader last connected to.
 func (r *Reader) Nodes() []string { return *r.nodes.Load() }

@@ -25,6 +25,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/redial"
 )
 
 const (
@@ -122,6 +124,7 @@ func Dial(addr string, tlsConfig *tls.Config, opts ...grpc.DialOption) (*grpc.Cl
 	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(creds),
 		grpc.WithNoProxy(),
+		grpc.WithContextDialer(redial.TCP),
 		// A late request ends only its stream, and the next would open on the same silent connection.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		// Fixed windows spare the pings with which gRPC would size them.

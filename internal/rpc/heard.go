@@ -5,6 +5,8 @@ import (
 	"net"
 
 	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/redial"
 )
 
 // WhenHeard has a connection call heard once it is made, and whenever bytes arrive on it. That tells a
@@ -36,7 +38,7 @@ func WhenAnswering(heard func()) grpc.DialOption {
 // whenReceiving calls dialled for each new connection, and shows its result all bytes that arrive there.
 func whenReceiving(dialled func() (receive func([]byte))) grpc.DialOption {
 	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		conn, err := redial.TCP(ctx, address)
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/redial"
 )
 
 // MaxMessageBytes is the largest gRPC message that either end accepts.
@@ -63,6 +64,7 @@ func Dial(addr string, dir *certs.Dir, opts ...grpc.DialOption) (*grpc.ClientCon
 	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(creds),
 		grpc.WithNoProxy(),
+		grpc.WithContextDialer(redial.TCP),
 		grpc.WithUserAgent("rangefeed"),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithInitialWindowSize(streamWindowBytes),
@@ -113,7 +115,9 @@ func HTTPClient(dir *certs.Dir) *http.Client {
 }
 
 func dialSocket(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: pingAfter}).DialContext(ctx, network, addr)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := redial.Dial(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,11 @@
 
 import asyncio
 import http.client
+import socket
 from collections.abc import AsyncIterator, Awaitable, Generator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
+from functools import partial
+from ipaddress import ip_address
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -125,6 +128,8 @@ class Feed(BaseFeed):
             while (event := await self._take()) is not None:
                 for whole in self._gather(changes, event):
                     yield whole
+                if self._put_back is None and self._acks_for_program(event):
+                    await self.ack()
         finally:
             self._give_up()
 
@@ -191,13 +196,15 @@ class _Only(AsyncIterator[T]):
             event = await anext(self._feed)
             if isinstance(event, self._kind):
                 return event
+            if self._feed._acks_for_program(event):
+                await self._feed.ack()
 
 
 class _Connection:
     """Carries one request to the node whose turn it is, and perhaps a greeting before that."""
 
     def __init__(self, tries: Tries) -> None:
-        self._address, self._tls = tries.address, tries.nodes.tls()
+        self._tries, self._address, self._tls = tries, tries.address, tries.nodes.tls()
         self._http = h11.Connection(h11.CLIENT)
         self._writer: asyncio.StreamWriter | None = None
 
@@ -220,8 +227,7 @@ class _Connection:
 
     async def _exchange(self, method: str, path: str, body: bytes, afterwards: str) -> tuple[int, dict[str, str]]:
         if self._writer is None:
-            node = urlsplit("//" + self._address)
-            self._reader, self._writer = await asyncio.open_connection(node.hostname, node.port, ssl=self._tls, limit=READ_BYTES)
+            self._reader, self._writer = await self._dial()
             if (stream := self._writer.get_extra_info("socket")) is not None:
                 keep_alive(stream)
         headers = [("Host", self._address), ("Connection", afterwards), ("Content-Length", str(len(body)))]
@@ -230,6 +236,17 @@ class _Connection:
         while not isinstance(reply, h11.Response):
             reply = await self._event()
         return reply.status_code, {name.decode(): value.decode("latin-1") for name, value in reply.headers}
+
+    async def _dial(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        node = urlsplit("//" + self._address)
+        dial = partial(asyncio.open_connection, port=node.port, ssl=self._tls, server_hostname=self._tls and node.hostname, limit=READ_BYTES)
+        if _is_ip(node.hostname or ""):  # Looking it up would take a thread.
+            return await dial(node.hostname)
+        *others, last = self._tries.in_turn(await asyncio.get_running_loop().getaddrinfo(node.hostname, node.port, type=socket.SOCK_STREAM))
+        for host in others:
+            with suppress(OSError):
+                return await dial(host)
+        return await dial(last)
 
     async def read(self) -> bytes:
         """Returns some of the reply's body, or nothing at its end."""
@@ -253,6 +270,14 @@ class _Connection:
     def close(self) -> None:
         if self._writer is not None:
             self._writer.transport.abort()  # To close TLS politely would wait for a node that may be silent.
+
+
+def _is_ip(host: str) -> bool:
+    try:
+        ip_address(host)
+    except ValueError:
+        return False
+    return True
 
 
 async def _call(nodes: Nodes, call: Call[T]) -> T:

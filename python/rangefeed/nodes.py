@@ -10,6 +10,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from .errors import UNREADABLE, Refused, Unavailable, refusal
 
@@ -34,6 +35,7 @@ class Nodes:
         self.silence = silence
         self.give_up_after = give_up_after
         self.preferred = 0
+        """The turn with which a call begins. Turns go round the addresses."""
         self._certs = None if certs is None else Path(certs)
         self.tls()  # A missing file is an OSError, which later on would be retried for ever.
 
@@ -67,7 +69,14 @@ class Tries:
 
     @property
     def address(self) -> str:
-        return self.nodes.addresses[self._at]
+        return self.nodes.addresses[self._at % len(self.nodes.addresses)]
+
+    def in_turn(self, found: Sequence[tuple[Any, ...]]) -> list[str]:
+        """Orders the hosts that `getaddrinfo` has found for `address`. Each round begins with another, since one may accept connections and stay silent."""
+        hosts: list[str] = [info[4][0] for info in found]
+        if rounds := self._at // len(self.nodes.addresses):
+            hosts.sort()  # A resolver that rotates its answers could otherwise undo the turn.
+        return hosts[rounds % len(hosts) :] + hosts[: rounds % len(hosts)]
 
     def served(self) -> None:
         self.pause, self._backoff, self._failing_since = 0.0, 0.0, None
@@ -99,7 +108,7 @@ class Tries:
             raise Unavailable(f"no capture node can serve; {self.address}: {error!r}") from error
         if isinstance(error, TimeoutError):
             self.silence = min(2 * self.silence, _MAX_SILENCE_FACTOR * nodes.silence)
-        self._at = nodes.preferred = (self._at + 1) % len(nodes.addresses)
+        self._at = nodes.preferred = self._at + 1
         self.pause = self._backoff * random.uniform(0.5, 1)
         self._backoff = min(max(2 * self._backoff, 0.01), _MAX_PAUSE)
 

@@ -199,6 +199,36 @@ class FeedTest(unittest.TestCase):
             requests.append(len(self.paths))
         self.assertEqual((requests, self.paths[1]), ([2, 2, 3, 3, 3, 4, 4, 5], "/v1/consumers/c/ack"))
 
+    def test_a_loop_that_hides_checkpoints_acknowledges_them_only_once_the_program_is_done(self) -> None:
+        consumer, later = {"name": "c", "ts": "12", "lag_seconds": 0, "hold_left_seconds": 0}, 13 + (5000 << 18)
+        events = [checkpoint(11), B, checkpoint(13, B), checkpoint(14), checkpoint(later), END]
+        for loop, (options, handle, want) in itertools.product(("changes", "transactions"), (
+            ({}, lambda client, feed: feed.ack(), [11, 13, later]),
+            ({}, lambda client, feed: client.ack("c", B.ts), [11, 13, 13, later]),
+            ({}, lambda client, feed: None, [11]),
+            ({}, lambda client, feed: (feed.history, feed.ack()), [11]),
+            ({"from_ts": 10}, lambda client, feed: None, []),
+        )):
+            client = self.serve(events, *[[consumer]] * 4)
+            feed = client.read(consumer="c", **options)
+            for _ in getattr(feed, loop)():
+                handle(client, feed)
+            self.assertEqual([int(body["ts"]) for body in self.bodies], want, loop)
+
+    def test_a_name_leads_past_a_host_that_accepts_connections_and_stays_silent(self) -> None:
+        client = self.serve([A, checkpoint(12, A), END], address="captures:{}", silence=0.2, give_up_after=60)
+        resolve = socket.getaddrinfo
+        with socket.socket() as silent:
+
+            def both(host: str, port: int, *hints: Any, **named: Any) -> list[Any]:
+                if host == "captures" and not silent.getsockname()[1]:
+                    silent.bind(("127.0.0.2", port))
+                    silent.listen()
+                return [info for ip in (("127.0.0.2", "127.0.0.1") if host == "captures" else (host,)) for info in resolve(ip, port, *hints, **named)]
+
+            with mock.patch.object(socket, "getaddrinfo", both):
+                self.assertEqual(list(client.read().changes()), [A])
+
     def test_a_snapshot_is_acknowledged_once_it_is_complete(self) -> None:
         consumer = {"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}
         for rolling in (False, True):

@@ -125,6 +125,7 @@ type httpWire struct {
 func (h *httpWire) begin(r *request, history string) error {
 	h.begun, h.rolling, h.history, h.after = true, r.rolling, history, r.snapshotAfter
 	h.w.Header().Set("Content-Type", ndjson.ContentType)
+	h.w.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise keep the lines until a buffer is full.
 	h.w.Header().Set("Rangefeed-From", r.From.String())
 	h.w.Header().Set("Rangefeed-History", history)
 	if r.newConsumer {

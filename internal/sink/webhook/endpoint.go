@@ -19,6 +19,7 @@ import (
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/rangefeed/rangefeed/client/ndjson"
+	"github.com/rangefeed/rangefeed/internal/redial"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -59,7 +60,7 @@ func newEndpoint(address string) (*endpoint, error) {
 	if err != nil || to.Scheme != "http" && to.Scheme != "https" || to.Host == "" {
 		return nil, errors.New("the endpoint must be a URL that begins with https:// or http://") // The URL may hold a token.
 	}
-	e := &endpoint{url: to}
+	e := &endpoint{url: to, client: http.Client{Transport: redial.Transport()}}
 	// After most redirects a client sends GET with no body, and the success of that would lose the batch.
 	e.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	e.tooLarge.Store(math.MaxInt64)

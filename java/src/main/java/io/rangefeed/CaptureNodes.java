@@ -6,14 +6,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import javax.net.ssl.HttpsURLConnection;
 
 /** Sends requests to the capture nodes, and goes round them when one fails. */
 final class CaptureNodes {
@@ -27,7 +26,10 @@ final class CaptureNodes {
   private final Certs certs;
 
   private final long giveUpMs;
-  private int at, silenceMs = SILENCE_MS;
+  /** Counts the failures. Turns go round the addresses, and each round takes the next host of a name. */
+  private long turn;
+
+  private int silenceMs = SILENCE_MS;
   /** Null unless the last try has failed. */
   private Patience failing;
 
@@ -42,7 +44,7 @@ final class CaptureNodes {
   /** Returns the same nodes for another request, which begins where this one is. */
   CaptureNodes fork() {
     CaptureNodes other = new CaptureNodes(addresses, certs, giveUpMs);
-    other.at = at;
+    other.turn = turn;
     return other;
   }
 
@@ -69,11 +71,9 @@ final class CaptureNodes {
   }
 
   private HttpURLConnection open(Request request) throws IOException {
-    URI uri = URI.create((certs == null ? "http://" : "https://") + addresses.get(at) + request.path);
-    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection secure) {
-      secure.setSSLSocketFactory(certs.read().getSocketFactory()); // Each time, so that renewed certificates are picked up.
-    }
+    URL url = URI.create((certs == null ? "http://" : "https://") + address() + request.path).toURL();
+    // The certificates are read each time, so that renewed ones are picked up.
+    HttpURLConnection connection = Hosts.open(url, turn / addresses.size(), certs == null ? null : certs.read().getSocketFactory());
     int timeoutMs = failing == null ? silenceMs : (int) Math.min(silenceMs, Math.max(failing.leftMs(), SILENCE_MS));
     connection.setConnectTimeout(timeoutMs);
     connection.setReadTimeout(timeoutMs);
@@ -87,6 +87,10 @@ final class CaptureNodes {
       }
     }
     return connection;
+  }
+
+  private String address() {
+    return addresses.get((int) (turn % addresses.size()));
   }
 
   /** Reports whether a later try may get another status. Only a proxy answers 408 or 429. */
@@ -127,7 +131,7 @@ final class CaptureNodes {
 
   /** Turns to the next node after a pause, unless it is time to give up. */
   void failed(IOException failure) throws FeedException, InterruptedException {
-    String why = addresses.get(at) + ": " + failure;
+    String why = address() + ": " + failure;
     if (Patience.millis() >= warnAt) {
       warnAt = Patience.millis() + MS_BETWEEN_WARNINGS;
       LOG.log(System.Logger.Level.WARNING, "a capture node has failed; " + why);
@@ -135,7 +139,7 @@ final class CaptureNodes {
     if (failure instanceof SocketTimeoutException) {
       silenceMs = Math.min(2 * silenceMs, MAX_SILENCE_MS);
     }
-    at = (at + 1) % addresses.size();
+    turn++;
     failing = Objects.requireNonNullElseGet(failing, () -> new Patience(giveUpMs));
     if (!failing.pause()) {
       if (Thread.interrupted()) {

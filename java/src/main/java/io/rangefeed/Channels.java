@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.tikv.shade.io.grpc.ManagedChannel;
 import org.tikv.shade.io.grpc.netty.GrpcSslContexts;
@@ -14,7 +15,7 @@ import org.tikv.shade.io.netty.handler.ssl.SslContext;
 /** One connection to each node. The pool of TiKV's client is not used, since with TLS it leaves a thread that keeps the program from ending. */
 final class Channels {
   private static final int MAX_REPLY_BYTES = 256 << 20;
-  private static final long CERT_POLL_MS = 1_000;
+  private static final long CERT_POLL_MS = 1_000, PING_AFTER_MS = 10_000, PING_TIMEOUT_MS = 5_000;
 
   /** Null without TLS. */
   private final Certs certs;
@@ -42,7 +43,11 @@ final class Channels {
     }
     return open.computeIfAbsent(address, unused -> {
       NettyChannelBuilder builder = NettyChannelBuilder.forTarget("dns:///" + address.replace("[", "%5B").replace("]", "%5D"))
-          .maxInboundMessageSize(MAX_REPLY_BYTES).proxyDetector(target -> null);
+          .maxInboundMessageSize(MAX_REPLY_BYTES).proxyDetector(target -> null)
+          // The default would wait for ever at a name's first address, if that accepts connections and stays silent.
+          .defaultLoadBalancingPolicy("round_robin")
+          // A late call ends only its stream, and the next would open on the same silent connection.
+          .keepAliveTime(PING_AFTER_MS, TimeUnit.MILLISECONDS).keepAliveTimeout(PING_TIMEOUT_MS, TimeUnit.MILLISECONDS).keepAliveWithoutCalls(true);
       return (certs == null ? builder.usePlaintext() : builder.sslContext(tls)).build();
     });
   }

@@ -54,7 +54,7 @@ public final class Database implements AutoCloseable {
 
   /** Connects, and tries each request for giveUpAfter instead of 30 seconds. */
   public static Database connect(String control, Path certs, Duration giveUpAfter) {
-    List<String> addresses = Addresses.parse(control);
+    List<String> addresses = Addresses.withoutUnderscores(Addresses.parse(control), "Java's gRPC");
     Channels channels = new Channels(certs == null ? null : new Certs(certs));
     Control nodes = new Control(addresses, 0, channels::to);
     Owner owner = certs == null ? Owner.NAMELESS : Owner.of(new Certs(certs).chain());

@@ -133,6 +133,7 @@ public final class Feed implements AutoCloseable {
     public Feed open() throws FeedException, InterruptedException {
       if (certs != null) {
         certs.check();
+        Addresses.withoutUnderscores(addresses, "Java's TLS");
       }
       Feed feed = new Feed(new CaptureNodes(addresses, certs, giveUpMs), new LinkedHashMap<>(query));
       feed.connect();
