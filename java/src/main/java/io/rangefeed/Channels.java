@@ -44,9 +44,8 @@ final class Channels {
     return open.computeIfAbsent(address, unused -> {
       NettyChannelBuilder builder = NettyChannelBuilder.forTarget("dns:///" + address.replace("[", "%5B").replace("]", "%5D"))
           .maxInboundMessageSize(MAX_REPLY_BYTES).proxyDetector(target -> null)
-          // The default would wait for ever at a name's first address, if that accepts connections and stays silent.
-          .defaultLoadBalancingPolicy("round_robin")
           // A late call ends only its stream, and the next would open on the same silent connection.
+          // The pings also end one that a paused node has accepted, so that the next address of its name is tried.
           .keepAliveTime(PING_AFTER_MS, TimeUnit.MILLISECONDS).keepAliveTimeout(PING_TIMEOUT_MS, TimeUnit.MILLISECONDS).keepAliveWithoutCalls(true);
       return (certs == null ? builder.usePlaintext() : builder.sslContext(tls)).build();
     });

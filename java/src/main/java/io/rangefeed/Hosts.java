@@ -23,7 +23,7 @@ final class Hosts {
     InetSocketAddress other = null;
     if (round > 0 && hosts.length > 1) {
       Arrays.sort(hosts, Comparator.comparing(InetAddress::getHostAddress)); // A resolver that rotates its answers could otherwise undo the turn.
-      other = new InetSocketAddress(hosts[(int) (round % hosts.length)], url.getPort());
+      other = new InetSocketAddress(hosts[(int) (round % hosts.length)].getHostAddress(), url.getPort()); // With its name, it would be looked up again.
     }
     if (tls == null) { // A request for a proxy differs only in having the whole URL, which every server must accept.
       return (HttpURLConnection) url.openConnection(other == null ? Proxy.NO_PROXY : new Proxy(Proxy.Type.HTTP, other));
