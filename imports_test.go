@@ -31,9 +31,9 @@ func forbidden(from, to string) string {
 		return "the checker shares no logic with what it checks"
 	case samePart, within(from, "cmd", "compare", "integration", "internal/lab"):
 		return ""
-	case within(from, "internal/sink") && within(to, "internal/objects"),
+	case within(from, "internal/sink") && within(to, "internal/objects", "internal/redial"),
 		within(from, "internal/sink/backup") && within(to, "internal/archive", "internal/change"):
-		return "" // These are places and formats to write to, and know nothing of a cluster.
+		return "" // These are places, formats and ways to write, and know nothing of a cluster.
 	case within(from, "internal/sink", "examples") && !within(to, "client"):
 		return "sinks and examples are ordinary consumers: add what they need to client/"
 	case within(from, "client") && within(to, "internal/node", "internal/uplink"):

@@ -1,13 +1,13 @@
 package main
 
 import (
-	"net/http"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/redial"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/iceberg"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -59,7 +59,7 @@ from where the AWS tools find them.`,
 		if err := trust.Check(); err != nil {
 			return nil, err
 		}
-		cfg.Tables, cfg.Transport = set, trust.Transport(http.DefaultTransport.(*http.Transport).Clone())
+		cfg.Tables, cfg.Transport = set, trust.Transport(redial.Transport())
 		return iceberg.New(cfg)
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/redial"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/kafka"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -69,7 +70,7 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 		if !ok {
 			return nil, fmt.Errorf("--compression is %q; it must be none, snappy, lz4 or zstd", *compression)
 		}
-		cfg.Options = []kgo.Opt{codec}
+		cfg.Options = []kgo.Opt{codec, kgo.Dialer(redial.Dial)}
 		trust, err := secure()
 		if err != nil {
 			return nil, err
@@ -117,7 +118,7 @@ func kafkaFormatFlags(cmd *cobra.Command, cfg *kafka.Config) func() error {
 		if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" {
 			return errors.New("--format avro needs --schema-registry with a URL, such as http://localhost:8081")
 		}
-		options := []sr.ClientOpt{sr.HTTPClient(&http.Client{Transport: trust.Transport(&http.Transport{Proxy: http.ProxyFromEnvironment})})}
+		options := []sr.ClientOpt{sr.HTTPClient(&http.Client{Transport: trust.Transport(redial.Transport())})}
 		if password, _ := u.User.Password(); u.User != nil {
 			options, u.User = append(options, sr.BasicAuth(u.User.Username(), password)), nil // Errors quote the URL.
 		}
@@ -224,5 +225,5 @@ func (l *kafkaLogin) oauth() (sasl.Mechanism, error) {
 	if err := trust.Check(); err != nil {
 		return nil, err
 	}
-	return kafka.OAuthClient(l.grant, trust.Transport(&http.Transport{Proxy: http.ProxyFromEnvironment}), extensions), nil
+	return kafka.OAuthClient(l.grant, trust.Transport(redial.Transport()), extensions), nil
 }

@@ -11,6 +11,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/redial"
 )
 
 // outsideDialTimeout covers the connection and its handshake.
@@ -69,7 +71,9 @@ func (o Outside) Dial(ctx context.Context, network, address string) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: outsideDialTimeout}, Config: cfg}).DialContext(ctx, network, address)
+	ctx, cancel := context.WithTimeout(ctx, outsideDialTimeout)
+	defer cancel()
+	return redial.TLS(ctx, network, address, cfg)
 }
 
 // Transport returns base with these TLS settings. Dial would not serve, since HTTP does not use it behind a proxy.

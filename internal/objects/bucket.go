@@ -19,6 +19,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/rangefeed/rangefeed/internal/redial"
 )
 
 const (
@@ -66,10 +68,15 @@ func newBucketWith(location, endpoint, region string, keys *credentials.Credenti
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, fmt.Errorf("%q cannot name a bucket: %w", name, err)
 	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(u.Host, &minio.Options{
-		Secure: u.Scheme == "https",
-		Region: cmp.Or(region, os.Getenv("AWS_REGION")),
-		Creds:  keys,
+		Transport: redial.Probed(transport),
+		Secure:    u.Scheme == "https",
+		Region:    cmp.Or(region, os.Getenv("AWS_REGION")),
+		Creds:     keys,
 	})
 	return &bucket{client, name, prefix, stallTimeout}, err
 }

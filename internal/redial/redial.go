@@ -7,6 +7,7 @@ package redial
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/netip"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	connectTimeout = 30 * time.Second
+	connectTimeout = 10 * time.Second
 	// turnTimeout is how long the address whose turn it is has to accept, before the name's others are tried.
 	turnTimeout = time.Second
 
@@ -62,6 +63,23 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 
 // TCP is [Dial] as gRPC takes it.
 func TCP(ctx context.Context, address string) (net.Conn, error) { return Dial(ctx, "tcp", address) }
+
+// TLS is [Dial] with a handshake. Unless config has a ServerName, the certificate must be for address's host.
+func TLS(ctx context.Context, network, address string, config *tls.Config) (net.Conn, error) {
+	socket, err := Dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	host, _, _ := net.SplitHostPort(address) // It has just been dialled.
+	config = config.Clone()
+	config.ServerName = cmp.Or(config.ServerName, host)
+	secure := tls.Client(socket, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return secure, nil
+}
 
 // turns is shared, since a client may replace its whole pool of connections after a failure.
 var turns = rota{dialled: map[string][]netip.Addr{}}

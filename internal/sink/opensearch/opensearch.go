@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/redial"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -78,7 +79,7 @@ func New(cfg Config) (*Destination, error) {
 	if err := CheckTables(set); err != nil {
 		return nil, err
 	}
-	plain := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxBulksInFlight + 1}
+	plain := redial.Probed(&http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxBulksInFlight + 1})
 	var transport http.RoundTripper = plain
 	if cfg.Secure != nil {
 		transport = cfg.Secure(plain)
