@@ -60,6 +60,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 ## Capture
 
 - [capture-intake](capture-intake.md): sorting at the seal, and a goal that was missed.
+- [forgetting-in-capture](forgetting-in-capture.md): how collected values leave the log, and why a segment is copied.
 - [capture-log](capture-log.md): the log is a cache, and every trouble is a gap.
 - [replay-from-stores](replay-from-stores.md): reading a gap in slices of time.
 - [long-replays](long-replays.md): a replay whose cost follows the changes, and not the data held.
