@@ -31,11 +31,13 @@ type probe struct {
 }
 
 type pod struct {
-	Metadata struct{ Name string }
+	Metadata struct{ Name, UID string }
 	Spec     struct {
 		Hostname, Subdomain string
 		Containers          [1]struct {
+			Image                         string
 			Args                          []string
+			EnvFrom                       []struct{ SecretRef struct{ Name string } }
 			Env                           []struct{ Name, Value string }
 			VolumeMounts                  []struct{ Name, MountPath string }
 			LivenessProbe, ReadinessProbe *probe
@@ -55,6 +57,7 @@ type site struct {
 	dir     string
 	network string // The first three parts of each pod's address.
 	pods    []pod
+	stops   map[int]func() // Each ends a pod's process as the kubelet does.
 }
 
 func (s *site) must(err error) {
@@ -103,7 +106,7 @@ func (s *site) mount(p pod) {
 			s.get(&config, "configmap", v.ConfigMap.Name)
 		}
 		for name, content := range secret.Data {
-			s.must(os.WriteFile(filepath.Join(dir, name), content, 0o440))
+			s.must(os.WriteFile(filepath.Join(dir, name), content, 0o640))
 		}
 		for name, content := range config.Data {
 			s.must(os.WriteFile(filepath.Join(dir, name), []byte(content), 0o440))
@@ -138,6 +141,7 @@ func (s *site) start(i int) {
 	cmd, log := s.command(i, s.pods[i].Spec.Containers[0].Args...), new(strings.Builder)
 	cmd.Stderr = log
 	s.must(cmd.Start())
+	s.stops[i] = func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() }
 	s.t.Cleanup(func() {
 		if _ = cmd.Wait(); s.t.Failed() {
 			s.t.Logf("%s\n%s", cmd, log.String()[max(0, log.Len()-1500):])
@@ -145,11 +149,16 @@ func (s *site) start(i int) {
 	})
 }
 
-// install follows the manual, but for the sink's bucket, and for the addresses that stand for names.
-func (s *site) install(pods int) {
+// manual has the text of each of its examples at the index 1.
+func (s *site) manual() [][]string {
 	page, err := os.ReadFile(outside.Root("docs", "kubernetes.md"))
 	s.must(err)
-	blocks := regexp.MustCompile("(?s)```\\w+\n(.*?)```").FindAllStringSubmatch(string(page), 2)
+	return regexp.MustCompile("(?s)```\\w+\n(.*?)```").FindAllStringSubmatch(string(page), -1)
+}
+
+// install follows the manual, but for the sink's bucket, and for the addresses that stand for names.
+func (s *site) install(pods int) {
+	blocks := s.manual()
 	values := strings.Replace(blocks[0][1], "s3://lake/rangefeed", filepath.Join(s.dir, "lake"), 1)
 	values += "    tables: |\n      tables:\n        loads:\n          pattern: load/{id}\n          columns: {id: bigint}\n"
 	s.must(os.WriteFile(filepath.Join(s.dir, "values.yaml"), []byte(values), 0o600))
@@ -173,7 +182,7 @@ func (s *site) install(pods int) {
 }
 
 func TestTheChartsPodsFormAClusterAndFillASink(t *testing.T) {
-	s := &site{Kubernetes: outside.StartKubernetes(t), t: t, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))}
+	s := &site{Kubernetes: outside.StartKubernetes(t), t: t, dir: t.TempDir(), stops: map[int]func(){}, network: fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))}
 	const captures, controls, sinks, stores = 2, 3, 1, 3 // In the order of their names.
 	s.install(captures + controls + sinks + stores)
 	for i := range s.pods {
@@ -208,6 +217,7 @@ func TestTheChartsPodsFormAClusterAndFillASink(t *testing.T) {
 			return budget.Status.ExpectedPods == want
 		})
 	}
+	s.upgrade(captures)
 }
 
 func TestValuesThatCannotWorkAreRefused(t *testing.T) {

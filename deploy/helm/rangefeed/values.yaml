@@ -15,6 +15,9 @@ topologyKey: topology.kubernetes.io/zone
 control:
   storage: 10Gi
   storageClass: ""
+  # As for the stores. "rangefeed backup" and "rangefeed restore" need them when you run those in a control node's pod.
+  envSecret: ""
+  serviceAccount: ""
   args: []
   resources:
     requests: {cpu: 1, memory: 1Gi}
@@ -29,6 +32,9 @@ store:
   storageClass: ""
   # The store's --memory. Request about twice that, so that the page cache has room too.
   memory: 4GiB
+  # Backups need keys for S3. Name a Secret of environment variables, or a service account that has a role in your cloud.
+  envSecret: ""
+  serviceAccount: ""
   args: []
   resources:
     requests: {cpu: 3, memory: 8Gi}
@@ -55,6 +61,7 @@ capture:
 #     args: [--to, "s3://lake/rangefeed", --interval, 5m]
 #     certsSecret: consumer-warehouse
 #     envSecret: aws-credentials  # A Secret of environment variables.
+#     serviceAccount: lake        # Or one that has a role in your cloud.
 #     partitions: 2
 #     tables: |                   # The text of its tables file.
 #       ...

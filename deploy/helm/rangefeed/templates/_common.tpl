@@ -38,6 +38,9 @@ metadata:
     rangefeed/tables: {{ sha256sum . | quote }}
   {{- end }}
 spec:
+  {{- with .values.serviceAccount }}
+  serviceAccountName: {{ quote . }}
+  {{- end }}
   automountServiceAccountToken: false
   # Kubernetes would otherwise set variables such as RANGEFEED_PORT, and every flag has a twin of that form.
   enableServiceLinks: false
@@ -150,8 +153,8 @@ spec:
   # No node is ready until others run.
   podManagementPolicy: Parallel
   updateStrategy:
-    # Kubernetes would roll all the racks at once, which stops ranges.
-    type: {{ eq .role "store" | ternary "OnDelete" "RollingUpdate" }}
+    # Kubernetes would restart a pod although another is down, and one in every rack at once. So each restart takes a permit.
+    type: OnDelete
   selector:
     matchLabels: {{- include "rangefeed.labels" . | nindent 6 }}
   template: {{- include "rangefeed.pod" (set . "certsSecret" .root.Values.certsSecret) | nindent 4 }}
