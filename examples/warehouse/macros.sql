@@ -3,7 +3,7 @@
 
 -- The sink stages a manifest, moves its files from _staged/ to tables/, and then puts the manifest in place.
 -- Looking in this order keeps a commit that is under way from seeming to be damage.
-SET VARIABLE present = (SELECT list(replace(file, '\', '/')) FROM glob('tables/**/*.parquet'));
+SET VARIABLE present = (SELECT list(replace(file, '\', '/')) FROM glob('tables/**/*.parquet') WHERE file NOT LIKE '%this-table-is-unfinished.%');
 SET VARIABLE under_way = (SELECT list(parse_filename(parse_dirpath(file)) || '-' || parse_filename(file).split_part('-', 1)) FROM glob('_staged/*/*-manifest'));
 CREATE OR REPLACE TEMP TABLE rangefeed_manifests AS
   SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number, files, "tables", progress.*,

@@ -181,11 +181,17 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		From: max(w.stored.Checkpoint, p.Start), Count: w.sum.Count, Digest: sink.Hex(w.sum.Digest),
 		Files: append([]File{}, w.files...), Rewritten: w.rewritten, Tables: w.uniform, Progress: p,
 	}
+	if err := w.markUnfinished(ctx, m); err != nil {
+		return err
+	}
 	if err := w.decide(ctx, m); err != nil {
 		return fmt.Errorf("create manifest %d: %w", w.number, err)
 	}
 	w.number, w.follows, w.stored, w.files, w.rewritten, w.sum = w.number+1, m.ID, p, nil, nil, client.Sum{}
-	if err := w.publish(ctx, w.number-1, m); err != nil || w.swept {
+	if err := w.publish(ctx, w.number-1, m); err != nil {
+		return err
+	}
+	if err := w.removeMarkers(ctx); err != nil || w.swept {
 		return err
 	}
 	w.swept = true
