@@ -48,6 +48,13 @@ fetch_iceberg() {
     mvn --quiet --batch-mode org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy -Dartifact="org.apache.iceberg:$jar:1.12.0" -DoutputDirectory="$1/jars"
   done
 }
+# Spark 3.5 with Iceberg 1.9, which misreads some tables that newer releases read rightly.
+fetch_iceberg-old() {
+  python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check pyspark==3.5.6
+  for jar in iceberg-spark-runtime-3.5_2.12 iceberg-aws-bundle; do
+    mvn --quiet --batch-mode org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy -Dartifact="org.apache.iceberg:$jar:1.9.2" -DoutputDirectory="$1/jars"
+  done
+}
 fetch_registry() {
   mvn --quiet --batch-mode org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy \
     -Dartifact=io.apicurio:apicurio-registry-app:2.3.1.Final:tar.gz:all -DoutputDirectory="$1"
@@ -60,7 +67,13 @@ conda() {
   command -v micromamba >/dev/null || { echo "install micromamba first, which fetches servers from conda-forge: see https://mamba.readthedocs.io" >&2 && exit 1; }
   micromamba create --yes --quiet --channel conda-forge --prefix "$@"
 }
-fetch_seaweedfs() { conda "$1" seaweedfs=4.18; }
+# SeaweedFS 4.53 is built from its Go module, since conda-forge has only releases that the Iceberg sink refuses.
+fetch_seaweedfs() {
+  local module=github.com/seaweedfs/seaweedfs@v0.0.0-20261109003541-7506e5f91cd6
+  go -C / mod download "$module"
+  CGO_ENABLED=0 go -C "$(go env GOMODCACHE)/$module" build -o "$1/bin/weed" ./weed
+}
+fetch_seaweedfs-old() { conda "$1" seaweedfs=4.18; }
 fetch_kubernetes() { conda "$1" kubernetes-helm=4.2.0 kubernetes-server=1.34.3 kubernetes-client=1.34.3 etcd=3.4.16; }
 
 missing=()
@@ -88,7 +101,9 @@ if [ "${1:-}" = peers ]; then
   exit
 fi
 
-once seaweedfs
+once seaweedfs &
+seaweedfs=$!
+once seaweedfs-old
 once kubernetes
 once ycsb ycsb/go.mod &
 ycsb=$!
@@ -101,6 +116,7 @@ once kafka java/kafka/*
 once opensearch java/opensearch/*
 once registry
 once iceberg
+once iceberg-old
 once readers java/readers/*
 module=(../java/pom.xml ../java/src/main/java/io/rangefeed/*)
 once java "${module[@]}" ../examples/java/pom.xml ../examples/java/src/main/java/*
@@ -111,3 +127,4 @@ wait $engines
 once python-old
 once avro
 wait $ycsb
+wait $seaweedfs

@@ -25,7 +25,7 @@ func (s icebergSystem) flags(name string) []string {
 
 func (s icebergSystem) destination(t testing.TB, name string) sink.Destination {
 	d, err := iceberg.New(iceberg.Config{
-		Catalog: s.Catalog, Prefix: outside.TableBucket, S3Endpoint: s.S3, Namespace: name, Tables: tables.Default("kv"),
+		Catalog: s.Catalog, Prefix: outside.TableBucket, SigV4: "s3", S3Endpoint: s.S3, Namespace: name, Tables: tables.Default("kv"),
 		Retain: iceberg.DefaultRetain, MaxSnapshots: iceberg.DefaultMaxSnapshots,
 	})
 	must(t, err)

@@ -27,7 +27,7 @@ Position deletes suit more readers, PyIceberg among them. But they need an index
 Neither was built. Equality deletes need no state, and Flink writes them too.
 
 With equality deletes, a table is a log-structured merge tree whose levels Iceberg orders by sequence number. Runs are sorted, so a merge streams in bounded memory, and a reader applies only the delete files whose keys overlap its data file.
-The identifier is `key_bytes`, since an identifier may not be null, and `key` is for keys that are not UTF-8.
+The identifier is `key_bytes`, since an identifier may not be null, and `key` is for keys that are not UTF-8. Deletes are [matched by another column](iceberg-readers.md).
 
 In a simulation of 100,000 small commits to ten million rows, a table has ten runs on average, and each change causes 6.1 rows to be rewritten. Large commits cause fewer.
 After 2,000 real commits, a table of about 90,000 rows had 21 files and 100 snapshots. Spark summed it in 0.56 and 0.64 s, and after 300 commits in 0.59 and 0.51 s. The run of 2,000 had the earlier policy of the next table's first row.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/iceberg"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -30,8 +29,8 @@ func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { retu
 // commitOnce connects and makes one commit, which has the table kv whole and empty.
 func commitOnce(t *testing.T, c *outside.Iceberg, namespace string, through http.RoundTripper, edits ...func(*iceberg.Config)) error {
 	cfg := iceberg.Config{
-		Catalog: c.Catalog, Prefix: outside.TableBucket, S3Endpoint: c.S3, Namespace: namespace, Tables: tables.Default("kv"),
-		Retain: iceberg.DefaultRetain, MaxSnapshots: 2, Transport: through,
+		Catalog: c.Catalog, Prefix: outside.TableBucket, SigV4: "s3", S3Endpoint: c.S3, Namespace: namespace, Tables: tables.Default("kv"),
+		Retain: iceberg.DefaultRetain, MaxSnapshots: 2, Transport: through, NoTags: c.IsOld(),
 	}
 	for _, edit := range edits {
 		edit(&cfg)
@@ -59,7 +58,33 @@ func commitOrStop(t *testing.T, c *outside.Iceberg, namespace string, edits ...f
 }
 
 func TestSeaweedFS(t *testing.T) {
-	c := outside.StartIceberg(t)
+	t.Parallel()
+	seaweedStories(t, outside.StartIceberg(t))
+}
+
+func TestOldSeaweedFS(t *testing.T) {
+	t.Parallel()
+	c := outside.StartOldIceberg(t)
+	seaweedStories(t, c)
+	t.Run("HasLeftANamespaceHalfMade", func(t *testing.T) { halfMadeNamespace(t, c) }) // The current release finishes it.
+	t.Run("IsRefusedUntilItIsUpgraded", func(t *testing.T) { refusedRelease(t, c) })
+}
+
+// refusedRelease follows both pieces of the error's advice, for a new sink and for one that has tables.
+func refusedRelease(t *testing.T, c *outside.Iceberg) {
+	asDefault := func(cfg *iceberg.Config) { cfg.NoTags = false }
+	for range 2 {
+		if err := fmt.Sprint(commitOrStop(t, c, "careful", asDefault)); !strings.Contains(err, "4.18") || !strings.Contains(err, "upgrade it, or give the sink --no-tags") {
+			t.Fatal("the sink gives ", err)
+		}
+		must(t, commitOrStop(t, c, "careful"))
+	}
+	c.Upgrade()
+	must(t, commitOrStop(t, c, "careful", asDefault))
+	same(t, c.ClickHouse(t, "careful", "once_progress", "SELECT checkpoint >= 3 FROM t"), "1")
+}
+
+func seaweedStories(t *testing.T, c *outside.Iceberg) {
 	run := func(name string, story func(*testing.T, *outside.Iceberg)) {
 		t.Run(name, func(t *testing.T) { story(t, c) })
 	}
@@ -68,7 +93,6 @@ func TestSeaweedFS(t *testing.T) {
 	run("NeverShowsANewTableAsEmpty", newTables)
 	run("GetsNoEmptyTableWithoutStagedCreation", withoutStagedCreation)
 	run("NeverShowsATagForAnExpiredTime", tagBeforeAnExpiry)
-	run("HasLeftANamespaceHalfMade", halfMadeNamespace)
 }
 
 func hangUps(t *testing.T, c *outside.Iceberg) {
@@ -96,7 +120,11 @@ func hangUps(t *testing.T, c *outside.Iceberg) {
 }
 
 func refusedNames(t *testing.T, c *outside.Iceberg) {
-	for _, namespace := range []string{"my-lake", "Lake", "myLake", "lake_", "aws_lake", "fine.not-so", strings.Repeat("n", 256)} {
+	refused := []string{"Lake", "myLake", "lake_", "aws_lake", "fine.notSo", strings.Repeat("n", 256)}
+	if c.IsOld() {
+		refused = append(refused, "my-lake", "fine.not-so")
+	}
+	for _, namespace := range refused {
 		if err := commitOrStop(t, c, namespace); err == nil || !strings.Contains(err.Error(), "--namespace") {
 			t.Errorf("the namespace %s gives %v", namespace, err)
 		}
@@ -200,9 +228,7 @@ func tagging(name string, s snapshotID) string {
 }
 
 func TestATagThatRacesWithACommitIsKept(t *testing.T) {
-	if knownbug.Expected(t, "SeaweedFS 4.18 can lose an Iceberg tag that races with a commit", "has accepted the tag") {
-		return
-	}
+	t.Parallel()
 	c := outside.StartIceberg(t)
 	must(t, commitOnce(t, c, "raced", nil))
 	var table struct{ Metadata tableState }

@@ -31,7 +31,7 @@ func drive(t testing.TB, c *outside.Iceberg, namespace string, keys int) *driver
 	set, err := tables.Parse([]byte(`tables: {loads: {pattern: "load/{id}", columns: {id: bigint, carrier: text, amount: "decimal(12,2)", status: text, booked_at: timestamp}}}`))
 	must(t, err)
 	d, err := iceberg.New(iceberg.Config{
-		Catalog: c.Catalog, Prefix: outside.TableBucket, S3Endpoint: c.S3, Namespace: namespace, Tables: set,
+		Catalog: c.Catalog, Prefix: outside.TableBucket, SigV4: "s3", S3Endpoint: c.S3, Namespace: namespace, Tables: set,
 		Retain: iceberg.DefaultRetain, MaxSnapshots: iceberg.DefaultMaxSnapshots,
 	})
 	must(t, err)

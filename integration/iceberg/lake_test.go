@@ -55,10 +55,15 @@ type lake struct {
 	log        string
 }
 
-func startLake(t testing.TB) *lake {
+// A sparkRelease is the names in fetch.sh of Spark and of Iceberg's jars.
+type sparkRelease struct{ python, jars string }
+
+var newSpark, oldSpark = sparkRelease{"engines", "iceberg"}, sparkRelease{"iceberg-old", "iceberg-old"}
+
+func startLake(t testing.TB, spark sparkRelease) *lake {
 	l := &lake{Iceberg: outside.StartIceberg(t), log: filepath.Join(t.TempDir(), "log")}
-	cmd := exec.Command(outside.Fetched("engines", "bin", "python"), outside.Root("integration", "python", "spark_iceberg.py"),
-		outside.Fetched("iceberg", "jars"), l.Catalog, outside.TableBucket, l.S3)
+	cmd := exec.Command(outside.Fetched(spark.python, "bin", "python"), outside.Root("integration", "python", "spark_iceberg.py"),
+		outside.Fetched(spark.jars, "jars"), l.Catalog, outside.TableBucket, l.S3)
 	cmd.Args = append(cmd.Args, outside.ShortLivedJVM...)
 	log, logErr := os.Create(l.log)
 	in, inErr := cmd.StdinPipe()
@@ -106,8 +111,8 @@ type site struct {
 	db      *txnkv.Client
 }
 
-func startSite(t testing.TB) site {
-	l, c := startLake(t), clustertest.Start(t, cluster.Config{Captures: 1})
+func startSite(t testing.TB, spark sparkRelease) site {
+	l, c := startLake(t, spark), clustertest.Start(t, cluster.Config{Captures: 1})
 	db, err := kv.Open(t.Context(), kv.Config{Control: c.ControlAddrs()})
 	must(t, err)
 	t.Cleanup(func() { _ = db.Close() })

@@ -9,7 +9,7 @@ import (
 
 // The stories run in turn. A sink that ends amid a request makes SeaweedFS fail other clients' requests too, and the first story has no retries.
 func TestSpark(t *testing.T) {
-	s := startSite(t)
+	s := startSite(t, newSpark)
 	run := func(name string, story func(*testing.T, site)) { t.Run(name, func(t *testing.T) { story(t, s) }) }
 	run("ReadsFewFilesAfterManyCommits", afterManyCommits)
 	run("ReadsEveryTypeThroughUpdatesAndDeletes", everyType)
@@ -63,7 +63,7 @@ func edits(t *testing.T, s site) {
 	s.sink(t, "edits", second, "", "--partition", "0/2", "--resend", "e")
 	same(t, s.spark(t, "SELECT count(*), sum(miles), sum(amount), (SELECT count(*) FROM edits.more) FROM edits.e"), "36|72|54.000|1")
 	same(t, s.ClickHouse(t, "edits", "e", "SELECT count(*), sum(miles), sum(amount) FROM t"), "36\t72\t54")
-	same(t, s.spark(t, "SELECT * EXCEPT (ts, time, key_bytes, value) FROM edits.e WHERE key = 'e/9'"), "e/9|2|1.500|None|None")
+	same(t, s.spark(t, "SELECT * EXCEPT (ts, time, key_bytes, _key_hex, value) FROM edits.e WHERE key = 'e/9'"), "e/9|2|1.500|None|None")
 }
 
 func lettersAndMasks(t *testing.T, s site) {

@@ -31,9 +31,14 @@ type Iceberg struct {
 }
 
 // StartIceberg runs it for the length of the test.
-func StartIceberg(t testing.TB) *Iceberg {
+func StartIceberg(t testing.TB) *Iceberg { return startIceberg(t, currentSeaweedFS) }
+
+// StartOldIceberg runs SeaweedFS 4.18, which accepts two updates that race.
+func StartOldIceberg(t testing.TB) *Iceberg { return startIceberg(t, oldSeaweedFS) }
+
+func startIceberg(t testing.TB, release string) *Iceberg {
 	addr, port := address(t)
-	s := startSeaweedFS(t, port)
+	s := startSeaweedFS(t, release, port)
 	c := &Iceberg{s, "http://" + addr, "http://" + s.Addr}
 	must(t, c.call(c.S3, "S3Tables.CreateTableBucket", `{"name":"`+TableBucket+`"}`, new(any)))
 	return c

@@ -16,19 +16,22 @@ import (
 
 const s3Key, s3Secret, s3Region = "tester", "testers-secret", "us-east-1"
 
+const currentSeaweedFS, oldSeaweedFS = "seaweedfs", "seaweedfs-old"
+
 // SeaweedFS is a real S3 server with one bucket. It checks signatures.
 type SeaweedFS struct {
 	*server
 	Addr, Bucket string
 	ports        map[string]string // By flag.
+	release      string            // Its name in fetch.sh.
 }
 
 // StartSeaweedFS runs it for the length of the test, on loopback and without telemetry.
-func StartSeaweedFS(t testing.TB) *SeaweedFS { return startSeaweedFS(t, "0") }
+func StartSeaweedFS(t testing.TB) *SeaweedFS { return startSeaweedFS(t, currentSeaweedFS, "0") }
 
-func startSeaweedFS(t testing.TB, catalogPort string) *SeaweedFS {
+func startSeaweedFS(t testing.TB, release, catalogPort string) *SeaweedFS {
 	addr, port := address(t)
-	s := &SeaweedFS{server: newServer(t), Addr: addr, Bucket: "vault", ports: map[string]string{}}
+	s := &SeaweedFS{server: newServer(t), Addr: addr, Bucket: "vault", ports: map[string]string{}, release: release}
 	args := []string{
 		"server", "-dir=" + s.dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=32",
 		"-s3", "-s3.port=" + port, "-s3.port.iceberg=" + catalogPort, "-s3.localSocket=" + filepath.Join(s.dir, "s3.sock"), "-filer.localSocket=" + filepath.Join(s.dir, "filer.sock"),
@@ -38,7 +41,10 @@ func startSeaweedFS(t testing.TB, catalogPort string) *SeaweedFS {
 		args = append(args, "-"+flag+"="+s.ports[flag])
 	}
 	s.command = func() *exec.Cmd {
-		cmd := exec.Command(Fetched("seaweedfs", "bin", "weed"), args...)
+		cmd := exec.Command(Fetched(s.release, "bin", "weed"), args...)
+		if s.release == currentSeaweedFS {
+			cmd.Args = append(cmd.Args, "-s3.port.lance=0")
+		}
 		cmd.Dir, cmd.Env = s.dir, append(os.Environ(), s.Env()...)
 		return cmd
 	}
@@ -53,13 +59,23 @@ func startSeaweedFS(t testing.TB, catalogPort string) *SeaweedFS {
 	return s
 }
 
+// IsOld reports whether it is release 4.18.
+func (s *SeaweedFS) IsOld() bool { return s.release == oldSeaweedFS }
+
+// Upgrade stops an old release, and starts the current one on its directory.
+func (s *SeaweedFS) Upgrade() {
+	s.Crash()
+	s.release = currentSeaweedFS
+	s.Start()
+}
+
 // Shell runs a command in "weed shell".
 func (s *SeaweedFS) Shell(t testing.TB, command string) {
 	t.Helper()
 	at := func(role string) string {
 		return "-" + role + "=127.0.0.1:" + s.ports[role+".port"] + "." + s.ports[role+".port.grpc"]
 	}
-	cmd := exec.CommandContext(t.Context(), Fetched("seaweedfs", "bin", "weed"), "shell", at("master"), at("filer"))
+	cmd := exec.CommandContext(t.Context(), Fetched(s.release, "bin", "weed"), "shell", at("master"), at("filer"))
 	cmd.Dir, cmd.Env, cmd.Stdin = s.dir, append(os.Environ(), "TMPDIR="+s.dir), strings.NewReader(command+"\n")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", command, err, out)

@@ -1,16 +1,22 @@
-# SeaweedFS loses a tag that races with a commit
+# SeaweedFS lost a tag that raced with a commit
 
-**Found by** a tester of the Iceberg sink. It is open.
+**Found by** a tester of the Iceberg sink.
 
-**Symptom.** The catalog accepts a tag, and then does not list it.
+**Symptom.** The catalog accepted a tag, and then did not list it.
 
 **Cause.** SeaweedFS 4.18 checks a table's version and then stores the new one, with nothing to keep two updates apart. Both succeed, and the later undoes the earlier.
 
-**Why the sink cannot fix it.** No requirement helps, since the catalog checks those before the race. Both updates write the same metadata file, so the tag need leave no trace to mend it from.
-SeaweedFS's source makes the commit a compare-and-swap from 4.42. We built it from two commits after 4.53, and there the test passed three times with signed requests, in 300 races. So the guide now asks for that release.
-The tests keep 4.18, since conda-forge has no later one. The sink does not refuse it, since that would stop every table there for a fault that concerns only other programs' updates.
-A probe that races two updates could tell such a catalog from others. But the sink cannot know that a first tag is coming, so no narrower refusal is safe, and none was built.
-The source of 4.18 leaves no other way. Each update overwrites the next metadata file, compares the table's token, and then stores the table unconditionally. A tag that takes each step just before the sink does is overwritten in both places.
-Its writer takes no lock that the sink could share, and looking at the table before or after the commit shows nothing of it.
+**Why the sink cannot mend it.** No requirement helps, since the catalog checks those before the race. Each update overwrites the next metadata file, compares the table's token, and then stores the table unconditionally.
+A tag that takes each step just before the sink does is overwritten in both places. Its writer takes no lock that the sink could share, and looking at the table before or after the commit shows nothing of it.
 
-**Test.** `TestATagThatRacesWithACommitIsKept`, which is expected to fail.
+**Fix.** SeaweedFS's source makes the commit a compare-and-swap from 4.42. The sink refuses an earlier one, unless `--no-tags` promises that nobody tags the tables. At first the guide only asked for a later release, so that tables without tags would not stop.
+
+| Option | |
+|---|---|
+| Refuse once a table has a tag | The first tag can be the one that is lost |
+| Race some updates, and see whether two succeed | Six at once had only one winner in two of five tries, so it would miss the fault at random. Every good catalog would get the updates too |
+| Ask for the release | **Chosen.** The catalog does not give it, but the S3 service does, in its `Server` header. The sink asks only where metadata files have SeaweedFS's names, and refuses if a proxy hides the answer |
+
+The tests now build 4.53 from its Go module, since conda-forge has nothing after 4.18. That takes 16 minutes of CPU and 2 GB of modules. Unlike 4.18, it refuses unsigned calls of the catalog.
+
+**Tests.** `TestATagThatRacesWithACommitIsKept`, `TestOldSeaweedFS`, which follows both pieces of the error's advice, and `TestOnlyASeaweedFSThatKeepsRacingTagsIsTaken`.

@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -67,6 +68,7 @@ func (c *fakeCatalog) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (c *fakeCatalog) answer(r *http.Request) any {
 	var request struct {
 		Name       string
+		Location   string
 		Staged     bool `json:"stage-create"`
 		Schema     schema
 		Properties map[string]string
@@ -92,12 +94,12 @@ func (c *fakeCatalog) answer(r *http.Request) any {
 		return http.StatusUnauthorized
 	case r.URL.Path == "/v1/config", r.URL.Path == "/v1/p/namespaces/a\x1fb":
 		return object{"overrides": object{"prefix": "p"}}
-	case request.Staged: // As in some hosted catalogs.
+	case request.Staged, request.Name != "" && request.Location == "" && c.root == "": // As in some hosted catalogs.
 		return http.StatusBadRequest
 	case r.URL.Path == "/v1/p/namespaces/a\x1fb/tables" && c.tables[request.Name] == nil:
 		t = &loaded{Config: map[string]string{"s3.access-key-id": request.Name, "s3.secret-access-key": "vended", "s3.region": "here"}}
 		m := &t.Metadata
-		m.Format, m.Location, m.Properties, m.Schemas, m.LastColumn = 2, c.root+"/"+request.Name, request.Properties, []schema{request.Schema}, len(request.Schema.Fields)
+		m.Format, m.Location, m.Properties, m.Schemas, m.LastColumn = 2, cmp.Or(request.Location, c.root+"/"+request.Name), request.Properties, []schema{request.Schema}, len(request.Schema.Fields)
 		m.UUID, m.Refs = rand.Text(), map[string]ref{}
 		c.tables[request.Name] = t
 		store(t)
@@ -185,6 +187,23 @@ func TestLogsInAndUsesEachTablesOwnKeys(t *testing.T) {
 	if must(t, h.open()); h.progress.Checkpoint != 1 {
 		t.Errorf("the checkpoint is %d", h.progress.Checkpoint)
 	}
+}
+
+func TestACatalogThatChoosesNoLocationIsGivenOne(t *testing.T) {
+	t.Parallel()
+	c := startCatalog(t)
+	root := c.root
+	c.change(func() { c.root = "" })
+	h := c.hand(t, 0, 1)
+	if err := h.open(); !isFatal(err) || !strings.Contains(err.Error(), "--location") {
+		t.Fatalf("got %v", err)
+	}
+	h.d.cfg.Location = root + "/"
+	must(t, h.open(), h.apply(1, put(1, "a", "1")))
+	if got := c.table().Metadata.Location; got != root+"/a.b/kv" {
+		t.Errorf("the table is at %s", got)
+	}
+	expect(t, c.table().current(), map[string]string{"a": "1"})
 }
 
 func TestRefusalThatLastsEndsASinkThatHasWorked(t *testing.T) {

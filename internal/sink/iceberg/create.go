@@ -34,14 +34,22 @@ func (c *catalog) ensure(ctx context.Context, name string, fields []parquet.Fiel
 		fields[i].ID = i + 1
 	}
 	properties := object{"format-version": "2", ownerProperty: owner}
-	if err := create(ctx, name, object{"name": name, "schema": schemaOf(0, fields), "properties": properties}); err != nil && !isConflict(err) {
+	request := object{"name": name, "schema": schemaOf(0, fields), "properties": properties}
+	if c.cfg.Location != "" { // Each namespace has a directory, so that two sinks can be given one location.
+		request["location"] = strings.TrimRight(c.cfg.Location, "/") + "/" + c.cfg.Namespace + "/" + name
+	}
+	if err := create(ctx, name, request); err != nil && !isConflict(err) {
 		return nil, err
 	}
 	return c.mustLoad(ctx, name) // Another partition may just have made it, whatever the answer was.
 }
 
 func (c *catalog) createEmpty(ctx context.Context, _ string, request object) error {
-	return c.call(ctx, c.tables(), request, &object{})
+	err := c.call(ctx, c.tables(), request, &object{})
+	if hasStatus(err, http.StatusBadRequest) && c.cfg.Location == "" {
+		return fmt.Errorf("%w; if the catalog chooses no location for a table, as AWS Glue does not, give one with --location", err)
+	}
+	return err
 }
 
 // createLoading makes a table that no query can ever take for an empty one, unless the user has asked for a plain one.

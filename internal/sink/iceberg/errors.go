@@ -28,7 +28,7 @@ func hasStatus(err error, statuses ...int) bool {
 
 func isConflict(err error) bool { return hasStatus(err, http.StatusConflict) }
 
-// disguisedRefusals are those that SeaweedFS reports as failures of its own, each with its remedy.
+// disguisedRefusals are those of SeaweedFS, each with its remedy. Its older releases report them as failures of their own.
 var disguisedRefusals = map[*regexp.Regexp]string{
 	regexp.MustCompile(`invalid namespace name|namespace name (must|cannot)`):                     "choose another --namespace",
 	regexp.MustCompile(`invalid table name|table name must`):                                      "give the table another name, or the sink if that is the table of its progress",
@@ -53,7 +53,7 @@ var remedies = map[int]string{
 // explainRefusal adds any remedy to an error that needs a person. For another error it returns nil.
 func explainRefusal(err error) error {
 	for words, remedy := range disguisedRefusals {
-		if hasStatus(err, http.StatusInternalServerError) && words.MatchString(err.Error()) {
+		if hasStatus(err, http.StatusBadRequest, http.StatusInternalServerError) && words.MatchString(err.Error()) {
 			return fmt.Errorf("%w; %s", err, remedy)
 		}
 	}

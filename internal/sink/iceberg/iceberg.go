@@ -47,6 +47,7 @@ type Config struct {
 	Warehouse string
 	Prefix    string // Of the catalog's paths, if the catalog does not give one.
 	Namespace string // With dots between its levels.
+	Location  string // Under which new tables go. If it is empty, the catalog chooses.
 
 	Token string
 	// Credential is ID:SECRET, which gets a token for Scope from TokenURL.
@@ -59,6 +60,8 @@ type Config struct {
 
 	// PlainCreation is for a catalog that cannot create a table with a snapshot.
 	PlainCreation bool
+	// NoTags says that nobody tags or branches the tables, so that a catalog which can lose a tag will do.
+	NoTags bool
 
 	// Retain is how long a snapshot and its files are kept after it has been replaced.
 	// A table lists at most MaxSnapshots, but keeps the files of the others as long, for the queries that are reading them.
@@ -93,6 +96,8 @@ const progressSuffix = "_progress"
 
 var validTable, validNamespace = regexp.MustCompile(`^[a-z0-9_]+$`), regexp.MustCompile(`^[\w-]+(\.[\w-]+)*$`)
 
+var validLocation = regexp.MustCompile(`^(s3a?://|file:///)[^/]`)
+
 // New checks cfg. It does not connect.
 func New(cfg Config) (*Destination, error) {
 	switch u, err := url.Parse(cfg.Catalog); {
@@ -100,6 +105,8 @@ func New(cfg Config) (*Destination, error) {
 		return nil, errors.New("--catalog must look like https://HOST[:PORT][/PATH]")
 	case !validNamespace.MatchString(cfg.Namespace):
 		return nil, fmt.Errorf("the namespace %q must be letters, digits, dashes or underscores, with dots between its levels", cfg.Namespace)
+	case cfg.Location != "" && !validLocation.MatchString(cfg.Location):
+		return nil, errors.New("--location must look like s3://BUCKET/PREFIX or file:///PATH")
 	case cfg.Credential != "" && !strings.Contains(cfg.Credential, ":"):
 		return nil, errors.New("--catalog-credential must look like ID:SECRET")
 	case cfg.SigV4 != "" && os.Getenv("AWS_REGION") == "":

@@ -25,6 +25,9 @@ func (w *writer) openLog(ctx context.Context, t *loaded) (last record, err error
 	if w.progress, err = w.catalog.storageOf(w.progressName(), t); err != nil {
 		return last, err
 	}
+	if err := w.catalog.checkRelease(ctx, t); err != nil {
+		return last, err
+	}
 	w.log = objects.Sequence{Store: w.progress, Directory: dataDirectory, Suffix: ".parquet"}
 	if last, err = w.readLast(ctx); err != nil {
 		return last, err

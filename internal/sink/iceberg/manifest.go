@@ -22,9 +22,10 @@ import (
 // This file has the manifests and manifest lists of Iceberg's format 2, for a table without partitions.
 
 const (
-	statusAdded            = 1
-	contentEqualityDeletes = 2 // Of a file.
-	contentDeletes         = 1 // Of a manifest.
+	statusAdded = 1
+
+	contentData, contentPositionDeletes, contentEqualityDeletes = 0, 1, 2 // Of a file.
+	contentDeletes                                              = 1       // Of a manifest.
 )
 
 type manifestEntry struct {
@@ -126,9 +127,9 @@ func (f *dataFile) describe(columns []parquet.Statistics) {
 		if c.Lower != nil {
 			f.Lower, f.Upper = append(f.Lower, perColumn[[]byte]{id, c.Lower}), append(f.Upper, perColumn[[]byte]{id, c.Upper})
 		}
-	}
-	if f.Content == contentEqualityDeletes {
-		f.EqualityIDs = &[]int32{int32(columns[0].ID)}
+		if f.Content == contentEqualityDeletes && c.Name == parquet.MatchColumn {
+			f.EqualityIDs = &[]int32{id}
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	checkpointProperty = "rangefeed.checkpoint"
 	loadingProperty    = "rangefeed.loading"
 	basisProperty      = "rangefeed.expiry-basis" // See lostTags.
+
+	equalityDeletesProperty = "total-equality-deletes"
 )
 
 // loaded is what the sink reads of a table in the catalog.

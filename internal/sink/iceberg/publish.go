@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/sink/parquet"
 )
 
 // A view is what one snapshot shows of a table.
@@ -168,9 +167,9 @@ func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r recor
 		return nil, err
 	}
 	next := snapshot{ID: newSnapshotID(), Schema: m.CurrentSchema, Summary: loadingSummary()}
+	var declared schema
 	if !v.loading {
-		declared, err := w.catalog.declare(ctx, s.table, t, v.Fields)
-		if err != nil {
+		if declared, err = w.catalog.declare(ctx, s.table, t, v.Fields); err != nil {
 			return nil, err
 		}
 		next.Schema, next.Summary = declared.ID, summarize(r, v, parent.commit())
@@ -179,34 +178,33 @@ func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r recor
 		}
 	}
 	most := w.cfg.MaxSnapshots
-	if m.replacedColumn(v.Fields) != "" { // Through the new schema, the earlier snapshots would have null there.
+	// Through the new schema, the earlier snapshots would have null in a replaced column. And some readers lose deletes that are matched by bytes.
+	if m.replacedColumn(v.Fields) != "" || m.schema().gainsMatchColumn(v.Fields) {
 		most = 1
 	}
 	expired := m.expired(time.Now().Add(-w.cfg.Retain), most)
-	if leavesGaps(t.MetadataLocation) {
+	// This only saves time, since tagsBeforeGap finds any catalog's gap. Elsewhere a tag keeps the time of its snapshot.
+	if isSeaweedFS(t.MetadataLocation) {
 		mend = append(mend, m.tagsBefore(expired)...)
 	}
 	c := newChange(m)
 	c.relist(mend)
 	next.Sequence, next.TimeMs = c.nextPlace(r.Number)
-	header := object{"snapshot-id": next.ID, "sequence-number": next.Sequence, "parent-snapshot-id": nil}
 	if parent != nil {
-		next.Parent, header["parent-snapshot-id"] = parent.ID, parent.ID
+		next.Parent = parent.ID
 	}
 	name := s.newName(snapshotOwner, r.Number)
-	list := fmt.Sprintf("%ssnap-%d-1-%s.avro", metadataDirectory, next.ID, name)
 	entries := s.listEntries(v.Runs)
 	if v.loading {
 		entries = []listEntry{{Path: s.location + loadingManifest, Length: 1 << 10, Sequence: 1, MinSequence: 1, Snapshot: next.ID, AddedFiles: 1, AddedRows: 1, Partitions: []any{}}}
 	} else if s != w.progress {
-		if entries, err = s.withDeletes(ctx, entries, name, next, v.Fields); err != nil {
+		if entries, err = s.withDeletes(ctx, entries, name, next, declared.manifestHeader(v.Fields, "deletes")); err != nil {
 			return nil, err
 		}
 	}
-	if _, err := writeAvro(ctx, s, list, listSchema(), header, entries); err != nil {
+	if next.ManifestList, err = s.writeList(ctx, next, name, entries); err != nil {
 		return nil, err
 	}
-	next.ManifestList = s.location + list
 
 	if len(expired)+len(mend) > 0 {
 		next.Summary[basisProperty] = path.Base(t.MetadataLocation)
@@ -225,6 +223,17 @@ func (w *writer) addSnapshot(ctx context.Context, s *storage, t *loaded, r recor
 	return w.catalog.update(ctx, s.table, c)
 }
 
+// writeList returns the location of a snapshot's list of manifests.
+func (s *storage) writeList(ctx context.Context, of snapshot, name string, entries []listEntry) (string, error) {
+	header := object{"snapshot-id": of.ID, "sequence-number": of.Sequence, "parent-snapshot-id": nil}
+	if of.Parent != 0 {
+		header["parent-snapshot-id"] = of.Parent
+	}
+	list := fmt.Sprintf("%ssnap-%d-1-%s.avro", metadataDirectory, of.ID, name)
+	_, err := writeAvro(ctx, s, list, listSchema(), header, entries)
+	return s.location + list, err
+}
+
 func (s *storage) listEntries(runs []run) (entries []listEntry) {
 	for _, r := range runs {
 		for _, path := range r.manifests() {
@@ -241,12 +250,12 @@ func (s *storage) listEntries(runs []run) (entries []listEntry) {
 
 // withDeletes adds an empty manifest of deletes to a snapshot that has none, so that Spark refuses to give the table's changes.
 // It would get them wrong, since no manifest says which files a snapshot has removed, or has shown first.
-func (s *storage) withDeletes(ctx context.Context, entries []listEntry, name string, of snapshot, fields []parquet.Field) ([]listEntry, error) {
+func (s *storage) withDeletes(ctx context.Context, entries []listEntry, name string, of snapshot, header object) ([]listEntry, error) {
 	if slices.ContainsFunc(entries, func(e listEntry) bool { return e.Content == contentDeletes }) {
 		return entries, nil
 	}
 	path, sequence := run{Name: name}.deletesPath(), int64(of.Sequence)
-	length, err := writeAvro[manifestEntry](ctx, s, path, manifestSchema(), s.manifestHeader(fields, "deletes"), nil)
+	length, err := writeAvro[manifestEntry](ctx, s, path, manifestSchema(), header, nil)
 	return append(entries, listEntry{Path: s.location + path, Length: length, Content: contentDeletes, Sequence: sequence, MinSequence: sequence, Snapshot: of.ID, Partitions: []any{}}), err
 }
 
@@ -259,7 +268,7 @@ func summarize(r record, v view, parent uint64) map[string]string {
 	facts := object{
 		"operation": "overwrite", commitProperty: r.Number,
 		"total-records": data.Rows, "total-data-files": data.Files, "total-files-size": data.Bytes + deletes.Bytes,
-		"total-delete-files": deletes.Files, "total-equality-deletes": deletes.Rows, "total-position-deletes": 0,
+		"total-delete-files": deletes.Files, equalityDeletesProperty: deletes.Rows, "total-position-deletes": 0,
 	}
 	if v.Changed <= parent {
 		facts["operation"] = "replace"

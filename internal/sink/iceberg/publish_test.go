@@ -1,11 +1,14 @@
 package iceberg
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/twmb/avro/ocf"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/objects"
@@ -29,6 +32,29 @@ func TestNoSnapshotPassesForALogOfChanges(t *testing.T) {
 		t.Error("the snapshot has no manifest of deletes, so Spark would give its changes")
 	}
 	expect(t, c.table().current(), map[string]string{"a": "1"})
+}
+
+// ClickHouse refuses a table whose manifests give one schema's id to another.
+func TestTheFirstSnapshotAfterARestartNamesItsSchema(t *testing.T) {
+	t.Parallel()
+	c := startCatalog(t)
+	h := c.hand(t, 0, 1)
+	for _, columns := range []string{"m: bigint", "m: bigint, n: bigint"} {
+		h.close()
+		set, err := tables.Parse([]byte(`tables: {kv: {prefix: "", columns: {` + columns + `}}}`))
+		h.d.cfg.Tables = set
+		must(t, err, h.open())
+		must(t, h.Backfill(t.Context(), nil, nil), h.apply(1))
+	}
+	must(t, h.open())
+	data, err := os.ReadFile(strings.TrimPrefix(c.manifests(t)[0].Path, "file://"))
+	must(t, err)
+	r, err := ocf.NewReader(bytes.NewReader(data))
+	must(t, err)
+	defer r.Close()
+	if got := string(r.Metadata()["schema-id"]); got != "1" {
+		t.Errorf("the manifest has the schema %s, and the snapshot %d", got, c.table().current().Schema)
+	}
 }
 
 func TestAManifestThatWasWrittenAgainIsListedWithItsNewLength(t *testing.T) {

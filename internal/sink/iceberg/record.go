@@ -50,7 +50,7 @@ type partition struct {
 
 // A share is one partition's part of a table.
 type share struct {
-	// Definitions is a hash of the typed columns that its files have, and Fields are all their columns.
+	// Definitions is a hash of the typed columns that its files have, with any textMark. Fields are all their columns.
 	Definitions string          `json:"definitions"`
 	Fields      []parquet.Field `json:"fields"`
 	Runs        []run           `json:"runs"`    // Oldest first.

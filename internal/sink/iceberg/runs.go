@@ -26,22 +26,28 @@ type draft struct {
 func (t *table) sourcesOf(ctx context.Context, runs []run, recheck bool) (all []source) {
 	for _, r := range slices.Backward(runs) {
 		for _, path := range r.manifests() { // A run's deletes do not apply to its own rows, and so count as older.
-			all = append(all, func(yield func([]entry, error) bool) {
-				listed, err := readAvro[manifestEntry](ctx, t.storage, path)
-				if m, _ := r.manifestAt(path); err == nil && int64(len(listed)) != m.Files {
-					err = t.damaged(path, errors.New("it has been cut short"))
-				}
-				more := true
-				for i := 0; i < len(listed) && more && err == nil; i++ {
-					err = t.readFile(ctx, listed[i].File, recheck, func(some []entry) bool { more = yield(some, nil); return more })
-				}
-				if more {
-					yield(nil, err)
-				}
-			})
+			m, _ := r.manifestAt(path)
+			all = append(all, t.sourceOf(ctx, path, m.Files, recheck))
 		}
 	}
 	return all
+}
+
+// sourceOf reads a manifest, which must list so many files.
+func (t *table) sourceOf(ctx context.Context, path string, files int64, recheck bool) source {
+	return func(yield func([]entry, error) bool) {
+		listed, err := readAvro[manifestEntry](ctx, t.storage, path)
+		if err == nil && int64(len(listed)) != files {
+			err = t.damaged(strings.TrimPrefix(path, t.location), errors.New("it has been cut short"))
+		}
+		more := true
+		for i := 0; i < len(listed) && more && err == nil; i++ {
+			err = t.readFile(ctx, listed[i].File, recheck, func(some []entry) bool { more = yield(some, nil); return more })
+		}
+		if more {
+			yield(nil, err)
+		}
+	}
 }
 
 func (t *table) readFile(ctx context.Context, f dataFile, recheck bool, yield func([]entry) bool) error {
@@ -201,14 +207,14 @@ func (s *storage) writeManifest(ctx context.Context, path string, fields []parqu
 		entries, m = append(entries, like), m.plus(manifest{Files: 1, Rows: like.File.Rows, Bytes: like.File.Bytes})
 	}
 	content := "data"
-	if files[0].Content == contentEqualityDeletes {
+	if files[0].Content != contentData {
 		content = "deletes"
 	}
-	m.Length, err = writeAvro(ctx, s, path, manifestSchema(), s.manifestHeader(fields, content), entries)
+	m.Length, err = writeAvro(ctx, s, path, manifestSchema(), s.declared.manifestHeader(fields, content), entries)
 	return m, err
 }
 
-func (s *storage) manifestHeader(fields []parquet.Field, content string) object {
+func (s schema) manifestHeader(fields []parquet.Field, content string) object {
 	// ClickHouse refuses a table in which one id has two schemas, if only in their order.
-	return object{"schema": schemaOf(s.declared.ID, s.declared.arrange(fields)), "schema-id": s.declared.ID, "partition-spec": "[]", "partition-spec-id": 0, "content": content}
+	return object{"schema": schemaOf(s.ID, s.arrange(fields)), "schema-id": s.ID, "partition-spec": "[]", "partition-spec-id": 0, "content": content}
 }

@@ -42,8 +42,8 @@ func (c *catalog) storageOf(name string, t *loaded) (_ *storage, err error) {
 		if settings["s3.access-key-id"] != "" {
 			keys = credentials.New(&vendedKeys{catalog: c, table: name})
 		}
-		endpoint, region := cmp.Or(c.cfg.S3Endpoint, settings["s3.endpoint"]), cmp.Or(settings["s3.region"], settings["client.region"])
-		s.Store, err = objects.OpenBucket(strings.TrimPrefix(rest, "//"), endpoint, region, keys)
+		region := cmp.Or(settings["s3.region"], settings["client.region"])
+		s.Store, err = objects.OpenBucket(strings.TrimPrefix(rest, "//"), c.s3Endpoint(t), region, keys)
 	case scheme == "file" || strings.HasPrefix(s.location, "/") && len(s.location) > 1:
 		s.Store = objects.Directory(strings.TrimPrefix(s.location, "file:"))
 	default:
@@ -53,6 +53,11 @@ func (c *catalog) storageOf(name string, t *loaded) (_ *storage, err error) {
 		return nil, sink.Fatal(err)
 	}
 	return s, nil
+}
+
+// s3Endpoint is empty for Amazon's.
+func (c *catalog) s3Endpoint(t *loaded) string {
+	return cmp.Or(c.cfg.S3Endpoint, c.settingsOf(t)["s3.endpoint"])
 }
 
 // pathOf returns a file's path in the table, if it lies there. Hadoop's library spells file:/// as file:/.

@@ -141,7 +141,8 @@ func (s sweep) sweepTable(ctx context.Context, in *storage, oldest uint64, neede
 		listed = append(listed, tag.state)
 	}
 	for _, snapshot := range listed {
-		if snapshot.commit() >= oldest || !snapshot.hasList() {
+		// One without a parent may have been listed anew, with deletes that are in no record.
+		if snapshot.commit() >= oldest && snapshot.Parent != 0 || !snapshot.hasList() {
 			continue
 		}
 		if err := in.mark(ctx, snapshot, needed); err != nil {

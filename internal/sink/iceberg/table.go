@@ -29,6 +29,8 @@ type table struct {
 	found *loaded
 	// layout is set once the log has the ids of its fields.
 	layout *parquet.State
+	// tagsUpgraded says that upgradeTags has nothing left to do.
+	tagsUpgraded bool
 
 	buffer      buffer
 	drafts      []draft       // For the next commit.
@@ -42,7 +44,7 @@ func newTable(t *tables.Table) *table {
 		definitions = append(definitions, c.Name+" "+c.Definition())
 	}
 	slices.Sort(definitions)
-	return &table{Table: t, definitions: sink.Hex(xxhash.Sum64String(strings.Join(definitions, "\n"))), fields: parquet.StateFields(t)}
+	return &table{Table: t, definitions: sink.Hex(xxhash.Sum64String(strings.Join(definitions, "\n"))) + textMark, fields: parquet.StateFields(t)}
 }
 
 // checkOwner refuses a table that this sink has not created, or can no longer write.

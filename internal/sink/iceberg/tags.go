@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -78,7 +77,7 @@ func (s *storage) tagsToMend(ctx context.Context, m *metadata) ([]tag, error) {
 func (s *storage) lostTags(ctx context.Context, m *metadata) ([]tag, error) {
 	var last snapshot
 	for _, each := range m.inOrder() {
-		if each.commit() != 0 {
+		if each.commit() != 0 && each.Parent != 0 { // One that has been listed anew has no parent.
 			last = each
 		}
 	}
@@ -112,10 +111,6 @@ func (m *metadata) tagsBeforeGap() []tag {
 	}
 	return nil
 }
-
-// leavesGaps knows SeaweedFS by its metadata files, so that a tag leaves the history in the very update that would make a gap.
-// It only saves time: tagsBeforeGap finds any catalog's gap. Elsewhere a tag keeps the time of its snapshot.
-var leavesGaps = regexp.MustCompile(`/v[0-9]+\.metadata\.json$`).MatchString
 
 // tagsBefore returns those that would lie before a gap once some snapshots have been removed.
 func (m *metadata) tagsBefore(removed []int64) []tag {

@@ -186,22 +186,35 @@ func (w *writer) Flush(ctx context.Context) error {
 
 // Backfill implements sink.Backfiller. It merges all runs of each table whose columns have changed, which computes
 // every column anew. The commit that stores the new tables file then has the result, so a column never appears half filled.
-func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, _ func() error) error {
-	for _, t := range w.tables {
-		own, begun := w.own().Shares[t.Name]
-		if t.refilled = begun && own.Definitions != t.definitions; !t.refilled || len(own.Runs) == 0 {
-			continue
-		}
-		if err := w.prepare(ctx, t); err != nil {
-			return w.judge(err)
-		}
-		d, err := w.writeRun(ctx, t, w.last.Number, t.sourcesOf(ctx, own.Runs, true), true)
-		if err != nil {
-			return w.explain(ctx, t, err)
-		}
-		d.replaces = own.Runs
-		t.drafts = append(t.drafts, d)
+func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, commit func() error) error {
+	if err := w.upgrade(ctx, commit); err != nil {
+		return err
 	}
+	for _, t := range w.tables {
+		if own, begun := w.own().Shares[t.Name]; begun && own.Definitions != t.definitions {
+			if err := w.rewrite(ctx, t, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// rewrite drafts one run, with this connection's columns, in the place of all that the partition has of a table. Recheck is as for sourcesOf.
+func (w *writer) rewrite(ctx context.Context, t *table, recheck bool) error {
+	runs := w.own().Shares[t.Name].Runs
+	if t.refilled = true; len(runs) == 0 {
+		return nil
+	}
+	if err := w.prepare(ctx, t); err != nil {
+		return w.judge(err)
+	}
+	d, err := w.writeRun(ctx, t, w.last.Number, t.sourcesOf(ctx, runs, recheck), true)
+	if err != nil {
+		return w.explain(ctx, t, err)
+	}
+	d.replaces = runs
+	t.drafts = append(t.drafts, d)
 	return nil
 }
 
@@ -213,6 +226,9 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	for _, t := range w.tables {
 		t.drafts, t.refilled = nil, false
 		if err := w.prepare(ctx, t); err != nil {
+			return w.judge(err)
+		}
+		if err := w.upgradeTags(ctx, t); err != nil {
 			return w.judge(err)
 		}
 		w.compact(t)

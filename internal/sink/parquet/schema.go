@@ -58,6 +58,7 @@ type column struct {
 type row struct {
 	*client.Change
 	keyIn, valueIn string // The columns that hold them.
+	keyHex         []byte // Memory for the MatchColumn.
 	typed          []tables.Value
 	carried        []parquet.Value // In place of typed, if the row was filled from a Parsed.
 	misfit         error

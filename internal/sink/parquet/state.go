@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"encoding/hex"
 	"fmt"
 	"math"
 	"os"
@@ -12,8 +13,13 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// IdentifierColumn has the key of every row in a State's files.
-const IdentifierColumn = keyBytesColumn
+const (
+	// IdentifierColumn has the key of every row in a State's files.
+	IdentifierColumn = keyBytesColumn
+	// MatchColumn has that key in hexadecimal, which keeps its order. Deletes are matched by it, since Iceberg's
+	// Java reader before 1.10, and Trino 434, lose those of a binary column. No tables file can have such a name.
+	MatchColumn = "_key_hex"
+)
 
 // A State lays out files that have a row for each key, where this package's own have one for each change.
 // It has the same columns but for the operation, in the types that Iceberg prescribes.
@@ -62,7 +68,12 @@ func stateColumns(t *tables.Table) (columns []column, fields []Field) {
 		}
 		columns, fields = append(columns, c), append(fields, Field{Name: c.name, Type: kind, Required: c.node.Required()})
 	}
-	return columns, fields
+	// It is optional only because a table that lacks it cannot gain a required column.
+	match := column{name: MatchColumn, node: parquet.Encoded(parquet.Optional(parquet.String()), &parquet.Plain), value: func(r *row) parquet.Value {
+		r.keyHex = hex.AppendEncode(r.keyHex[:0], r.Key)
+		return parquet.ByteArrayValue(r.keyHex)
+	}}
+	return append(columns, match), append(fields, Field{Name: MatchColumn, Type: "string"})
 }
 
 // icebergType names a type. It also narrows a wide decimal's column to the fewest bytes that hold its digits.
@@ -99,8 +110,8 @@ func NewState(t *tables.Table, fields []Field) *State {
 	s := &State{rows: &layout{table: t, columns: columns}, keys: &layout{table: &tables.Table{Key: tables.Bytes}}}
 	for i := range columns {
 		columns[i].node = parquet.FieldID(columns[i].node, fields[i].ID)
-		if columns[i].name == IdentifierColumn {
-			s.keys.columns = columns[i : i+1]
+		if name := columns[i].name; name == IdentifierColumn || name == MatchColumn {
+			s.keys.columns = append(s.keys.columns, columns[i])
 		}
 	}
 	for _, l := range []*layout{s.rows, s.keys} {
@@ -120,7 +131,7 @@ func (s *State) Rows(out *os.File, refuse func(client.Change, error) error) Stat
 	return StateFile{newEncoder(out, "", s.rows, stateShare, refuse)}
 }
 
-// Keys begins a file that has only the IdentifierColumn.
+// Keys begins a file that has only the IdentifierColumn, which Decode reads, and the MatchColumn.
 func (s *State) Keys(out *os.File) StateFile {
 	return StateFile{newEncoder(out, "", s.keys, stateShare, nil)}
 }
@@ -139,6 +150,7 @@ func (f StateFile) Abandon() { f.encoder.abandon() }
 // Statistics describe one column of a file.
 type Statistics struct {
 	ID            int
+	Name          string
 	Values, Nulls int64
 	// The bounds are inclusive, in Iceberg's encoding. They are nil if they are not known.
 	Lower, Upper []byte
@@ -150,7 +162,7 @@ func (f StateFile) Finish() (all []Statistics, _ error) {
 		return nil, err
 	}
 	for i, c := range f.encoder.layout.columns {
-		s, of, known := Statistics{ID: c.node.ID()}, c.node.Type(), !c.unbounded
+		s, of, known := Statistics{ID: c.node.ID(), Name: c.name}, c.node.Type(), !c.unbounded
 		var bounds []parquet.Value
 		for _, g := range f.encoder.file.File().Metadata().RowGroups {
 			chunk := &g.Columns[i].MetaData
