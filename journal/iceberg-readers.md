@@ -23,6 +23,9 @@ ClickHouse 25.8 had another fault. It answers `count()` from the snapshot's `tot
 Both statistics are optional, so we tried leaving them out. It then counted 42 of 90 rows, which were those of the files without deletes, and its sums were right either way.
 We cannot write the true count without an index, so the statistics are back, and the guide rules that release out.
 
+Spark 3.5.6 with Iceberg 1.5.2 then crashed its JVM on a table of 20,000 rows. We suspected the annotation that our library gives to integers, and were wrong.
+Spark from 3.5.4 frees each batch's memory, which Iceberg before 1.7.2 uses again (apache/iceberg pull request 11731). Spark 3.5.3 reads the same table rightly.
+
 ## Tables that exist
 
 The rewrite is that of an edit of columns, so it is one commit for each table and partition, and a kill loses only work. It copies the typed columns, and so cannot meet a new misfit.

@@ -91,7 +91,7 @@ func (s site) unpack(t *testing.T, name string) {
 var errKilled = errors.New("the sink has been killed")
 
 // resume starts a partition as a sink does, and commits some changes. If it gets to a call of the catalog beyond some number, it dies there.
-func (s site) resume(t *testing.T, namespace string, partition uint32, calls int64, changes ...client.Change) error {
+func (s site) resume(t *testing.T, namespace string, partition uint32, calls int64, retain time.Duration, changes ...client.Change) error {
 	file, err := os.ReadFile("testdata/tables.yaml")
 	must(t, err)
 	set, err := tables.Parse(file)
@@ -100,7 +100,7 @@ func (s site) resume(t *testing.T, namespace string, partition uint32, calls int
 	defer kill(nil)
 	var made atomic.Int64
 	d, err := iceberg.New(iceberg.Config{
-		Catalog: s.Catalog, Prefix: outside.TableBucket, SigV4: "s3", S3Endpoint: s.S3, Namespace: namespace, Tables: set, Retain: time.Hour, MaxSnapshots: 100,
+		Catalog: s.Catalog, Prefix: outside.TableBucket, SigV4: "s3", S3Endpoint: s.S3, Namespace: namespace, Tables: set, Retain: retain, MaxSnapshots: 100,
 		Transport: transportFunc(func(r *http.Request) (*http.Response, error) {
 			if made.Add(1) > calls {
 				kill(errKilled)
@@ -133,6 +133,7 @@ func (s site) resume(t *testing.T, namespace string, partition uint32, calls int
 func earlierTables(t *testing.T, s site, build string) {
 	s.unpack(t, build)
 	const tag, never = "VERSION AS OF 'january'", 1 << 30
+	const century = 100 * 365 * 24 * time.Hour // So that the archive's age expires nothing.
 	for _, version := range []string{"", tag} {
 		var rows int
 		if _, _ = fmt.Sscan(s.spark(t, "SELECT count(*) FROM "+build+".invoices "+version)[0], &rows); rows <= 100 {
@@ -142,7 +143,7 @@ func earlierTables(t *testing.T, s site, build string) {
 	earlier := s.spark(t, "SELECT snapshot_id FROM "+build+".invoices.refs WHERE name = 'main'")[0]
 	for partition := range uint32(2) {
 		for calls := int64(10); ; calls += 3 {
-			err := s.resume(t, build, partition, calls)
+			err := s.resume(t, build, partition, calls, century)
 			if err != nil && !errors.Is(err, errKilled) {
 				t.Fatal(err)
 			}
@@ -158,14 +159,14 @@ func earlierTables(t *testing.T, s site, build string) {
 	tagged := s.spark(t, "SELECT snapshot_id FROM "+build+".mixed.refs WHERE name = 'january'")[0]
 	same(t, s.ClickHouse(t, build, "mixed", "SELECT count(), sum(amount) FROM t SETTINGS iceberg_snapshot_id = "+tagged), "90\t140")
 
-	// Later deletes hide the rewritten rows, and nothing is rewritten again. Both partitions may delete a key, though only one has it.
+	// Later deletes hide the rewritten rows, nothing is rewritten again, and sweeps spare the tag. Both partitions may delete a key, though only one has it.
 	files := "SELECT file_path FROM " + build + ".opaque.data_files ORDER BY 1"
 	before := s.spark(t, files)
 	var deletes []client.Change
 	for _, key := range []string{"invoice/1", "invoice/2", "mixed/1\xff", "mixed/2", "opaque/1\xff", "opaque/2"} {
 		deletes = append(deletes, client.Change{Key: []byte(key), Delete: true})
 	}
-	must(t, s.resume(t, build, 0, never, deletes...), s.resume(t, build, 1, never, deletes...))
+	must(t, s.resume(t, build, 0, never, time.Nanosecond, deletes...), s.resume(t, build, 1, never, time.Nanosecond, deletes...))
 	same(t, s.spark(t, files), before...)
 	s.expectTotals(t, build, "", 78, 144)
 	s.expectTotals(t, build, tag, 90, 140)
