@@ -102,6 +102,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
 - [standby-sinks](standby-sinks.md): how a second copy of a sink knows when to take over.
 - [iceberg](iceberg.md): why a log and not the catalog decides a commit, how tables are compacted, and what a change costs.
+- [iceberg-readers](iceberg-readers.md): why deletes are matched by a column of text, and how existing tables and their tags are rewritten.
+- [parquet-unfinished-tables](parquet-unfinished-tables.md): how an engine that reads a table's directory is kept from a part of a load or an edit.
 - [webhooks](webhooks.md): why a webhook's batches go through an outbox.
 - [the-sinks-exceptions](the-sinks-exceptions.md): which caveats of the sinks could be narrowed, and why the others stay.
 - [outliving-a-loss-of-ranges](outliving-a-loss-of-ranges.md): each place where a sink took the store for its destination.
