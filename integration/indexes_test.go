@@ -75,9 +75,6 @@ func sharedAlias(t *testing.T, o openSearchSystem) {
 		t.Errorf("got %v, want an error that is no refusal", err)
 	}
 	refusesToOpen(t, o.destination(t, "shared"), "alias of the index shared-v1")
-
-	must(t, o.call("PUT", "/unfiltered-storage", []byte(`{"aliases":{"unfiltered":{}}}`), nil))
-	refusesToOpen(t, o.destination(t, "unfiltered"), "does not hide tombstones")
 }
 
 func asynchronousTranslog(t *testing.T, o openSearchSystem) {

@@ -74,9 +74,9 @@ func TestEmptyTableOfTheFirstFileCanBeDropped(test *testing.T) {
 func (l *lab) searchUntil(t *testing.T, o openSearchSystem, tables string, until client.Timestamp, flags ...string) *process {
 	file := filepath.Join(t.TempDir(), "tables.yaml")
 	must(t, os.WriteFile(file, []byte("tables: {"+tables+"}"), 0o600))
-	return l.rangefeed(t, append([]string{
+	return l.rangefeed(t, overriding([]string{
 		"sink", "opensearch", "--url", o.URL, "--name", "search", "--tables", file, "--capture", l.CaptureAddrs()[0], "--until", until.String(),
-	}, flags...)...)
+	}, flags)...)
 }
 
 func TestOpenSearchSinkDropsTheTableThatHasItsProgress(t *testing.T) {

@@ -64,7 +64,7 @@ func undeclaredFields(t *testing.T, o openSearchSystem) {
 
 	run("pallets: bigint, due: date, origin: text, kg: double")
 	o.expectCounts(t, "untyped", words)
-	o.expectCounts(t, "untyped", map[string]int{"pallets:>9": 1, "pallets:[1 TO 2]": 0, "due:[2027-02-01 TO 2027-04-01]": 1, "origin:Los": 1, "kg:>12": 1})
+	o.expectCounts(t, "untyped", map[string]int{"pallets:>9": 1, "pallets:[1 TO 2]": 0, "due:[2027-02-01 TO 2027-04-01]": 1, `origin:"Los Angeles"`: 1, "origin:Los": 0, "kg:>12": 1})
 }
 
 func everyShape(t *testing.T, o openSearchSystem) {
@@ -131,15 +131,14 @@ func declaredInATemplate(t *testing.T, o openSearchSystem) {
 }
 
 func requiresWords(t *testing.T, o openSearchSystem) {
-	for name, want := range map[string]string{"requires_new": "words in documents", o.createAsBefore(t, "requires_old"): ""} {
-		for _, owner := range []string{"first", "second"} {
-			must(t, takeOver(t, o.destination(t, name), owner).apply(10, put(10, "a", `{}`)))
-		}
-		var stored struct{ Rangefeed sink.Progress }
-		must(t, o.call("GET", "/"+name+"/_source/~progress:byhand.0", nil, &stored))
-		if got := strings.Join(stored.Rangefeed.Requires, ","); got != want {
-			t.Errorf("the progress in %s requires %q, want %q", name, got, want)
-		}
+	const name, want = "requires_new", "words in documents"
+	for _, owner := range []string{"first", "second"} {
+		must(t, takeOver(t, o.destination(t, name), owner).apply(10, put(10, "a", `{}`)))
+	}
+	var stored struct{ Rangefeed sink.Progress }
+	must(t, o.call("GET", "/"+name+"/_source/~progress:byhand.0", nil, &stored))
+	if got := strings.Join(stored.Rangefeed.Requires, ","); got != want {
+		t.Errorf("the progress in %s requires %q, want %q", name, got, want)
 	}
 }
 

@@ -3,12 +3,12 @@
 package integration
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -46,43 +46,21 @@ func longKeyword(t *testing.T, o openSearchSystem) {
 	o.expectCounts(t, "long_texts", map[string]int{"url.keyword:€*": 1})
 }
 
-func TestOpenSearchCountsEveryRowOfAColumn(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A search of an OpenSearch column can miss rows", "finds [01] documents in missed") {
-		return
-	}
-	o := startOpenSearch(t)
-	const file = `%s: {prefix: "", columns: {url: text, at: timestamp, to: json%s}}`
-	for _, name := range []string{"missed", o.createAsBefore(t, "missed_old")} {
-		h := takeOver(t, o.table(t, o.URL, fmt.Sprintf(file, name, "")), "first")
-		must(t, h.apply(10, put(10, "a", `{"n":1,"to":{"city":"Fresno"},"at":"2027-01-01T04:00:00.0009Z","url":"`+strings.Repeat("x", 11_000)+`"}`)))
-	}
-	o.expectCounts(t, "missed", map[string]int{"url.keyword:x*": 1, `at:{"2027-01-01T04:00:00.0001Z" TO *}`: 1})
-	takeOver(t, o.table(t, o.URL, fmt.Sprintf(file, "missed_old", ", n: bigint")), "second")
-	o.expectCounts(t, "missed_old", map[string]int{"n:1": 1, "to.city:Fresno": 1, `to.c\*:Fresno`: 1})
-
-	f := filling{t, o, "missed_late"}
+func aliasAmidAFill(t *testing.T, o openSearchSystem) {
+	f := filling{t, o, "late_alias"}
 	f.load(0)
 	f.load(1)
 	search := f.pointInTime()
 	first := f.open(0, addedColumns)
-	must(t, o.call("PUT", "/missed_late-storage/_alias/missed_own", nil, nil))
-	o.expectCounts(t, "missed_own", map[string]int{"miles:1": 2})
-	o.expectCounts(t, "missed_late-storage", map[string]int{"miles:1": 2})
-	var fetched struct {
-		Hits struct {
-			Hits []struct{ Fields map[string]any }
-		}
-	}
-	if o.call("GET", "/missed_late/_search?docvalue_fields=miles", nil, &fetched) == nil {
-		for _, hit := range fetched.Hits.Hits {
-			if hit.Fields["miles"] == nil {
-				t.Error("asking for the new column finds 1 documents in missed_late without it")
-			}
-		}
-	}
+	must(t, o.call("PUT", "/late_alias-storage/_alias/made_late", nil, nil))
+	eventually(t, "the alias covers the gate, although no partition commits", func() error {
+		var indexes map[string]any
+		return errors.Join(o.call("GET", "/_alias/made_late", nil, &indexes), atLeast(len(indexes), 2))
+	})
+	f.expectRefusals("made_late")
 	must(t, first.apply(10), f.open(1, addedColumns).apply(10))
-	if hits, err := search("miles:1"); err == nil && hits != 2 {
-		t.Errorf("a point in time from before the fill finds %d documents in missed_late", hits)
+	o.expectCounts(t, "made_late", map[string]int{"miles:1": 2, "*:*": 2})
+	if hits, err := search("miles:1"); err != nil || hits != 0 {
+		t.Errorf("a point in time from before the column has it in %d rows: %v", hits, err)
 	}
 }

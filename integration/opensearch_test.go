@@ -253,7 +253,7 @@ func TestOpenSearch(t *testing.T) {
 		d := o.destination(t, "untimed")
 		progress, err := json.Marshal(map[string]any{"rangefeed": sink.Progress{Version: sink.ProgressVersion, Schema: d.Needs().Schema}})
 		must(t, err, o.call("PUT", "/untimed-storage", []byte(`{"aliases":{"untimed":{"filter":{"term":{"deleted":false}}}},
-			"mappings":{"_source":{"excludes":["ts"]},"properties":{"rangefeed":{"type":"object","enabled":false}}}}`), nil))
+			"mappings":{"_source":{"excludes":["ts"]},"properties":{"@words":{"type":"text"},"rangefeed":{"type":"object","enabled":false}}}}`), nil))
 		must(t, o.call("PUT", "/untimed-storage/_doc/~progress:byhand.0", progress, nil))
 		refusesToOpen(t, d, "restricts _source")
 	})
@@ -267,21 +267,7 @@ func TestOpenSearch(t *testing.T) {
 		"ChangeThatAPipelineKeepsFromItsDocumentIsNoWrite":  divertingPipelines,
 		"ReplicaThatHasJustBeenPromotedIsNotSetBack":        promotedReplica,
 		"TextThatLooksLikeADateFixesNoType":                 textLikeADate,
-		"SearchesOfValuesDoNotDependOnWhichCameFirst":       searchesOfValues,
 		"BulksThatRaceForAMappingLoseNoDocument":            racingBulks,
-		"UsersTemplateChoosesTypesFirst":                    usersTemplate,
-		"FirstLargeIntegerOfAFieldIsNeverRounded":           firstLargeIntegers,
-		"LargeIDFollowsASmallOne":                           largeIDAfterASmallOne,
-		"NoAnswerDependsOnTheOrderOfArrival":                everyOrderOfArrival,
-		"FieldOfTextTakesEveryValue":                        textTakesEverything,
-		"TextThatBeganWithoutWordsRefusesNumbersAndDates":   textWithoutWords,
-		"EveryDateThatIsTakenIsReadRightly":                 generatedDates,
-		"DateIsFoundOrRefusedInEverySpelling":               spellingsOfDates,
-		"APipelineCanTurnWordsIntoANumber":                  convertingPipeline,
-		"NumbersInQuotesAreComparedAsNumbers":               numbersInQuotes,
-		"PartsOfAnAddressTakeWordsAndNumbers":               addresses,
-		"MixedKindsAreRefusedUntilTheAdviceIsFollowed":      mixedKinds,
-		"IndexWithGuessedNumbersIsNeverSilentlyWrong":       guessedNumbers,
 		"BulksShrinkToALimitOnRequests":                     limitOnRequests,
 		"FieldHasATypeOnlyOnceItHasAColumn":                 undeclaredFields,
 		"EarlierBuildsAreKeptFromANewIndex":                 requiresWords,
@@ -318,6 +304,9 @@ func TestOpenSearch(t *testing.T) {
 		"DropAllowsForTheUsersFieldsAndAliases":             droppingWhatTheUserRefersTo,
 		"FailedChangeOfAliasesLeavesNoIndexBehind":          gateThatGetsNoAlias,
 		"NewlyUnindexedFieldHasNoWords":                     newlyUnindexedFields,
+		"LenientQuerySkipsOnlyFieldsWithoutAType":           lenientQueries,
+		"NarrowPatternCoversOnlyTheNamesOfTheMapping":       narrowPatterns,
+		"AliasThatIsMadeAmidAFillHidesTheColumnToo":         aliasAmidAFill,
 		"WidestTableLoads":                                  widestTable,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })

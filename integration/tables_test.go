@@ -234,7 +234,15 @@ func (t *mirrorTrial) expect(column string, idsAndCells ...any) {
 	sameRows(t, t.system.cells(t, t.invoices, column), want)
 }
 
+// acceptRounding lets OpenSearch take cells that these types cannot compare exactly. Its documents still have every digit.
+func (t *mirrorTrial) acceptRounding(types map[string]string) {
+	if o, ok := t.system.(openSearchSystem); ok {
+		o.mapInexactly(t.T, t.invoices, types)
+	}
+}
+
 func tablesFollowTheStore(t *mirrorTrial) {
+	t.acceptRounding(map[string]string{"amount": "double"})
 	must(t, t.bill(chance.Of(t).Perm(3000)...))
 	halves := []string{"0/2", "1/2"}
 	// Lives that grow longer end in the claim, the snapshot, the filling of a new column and the catch-up.
@@ -319,7 +327,7 @@ func misfitIsReplayed(t *mirrorTrial) {
 
 func oldValueDoesNotFit(t *mirrorTrial) {
 	t.declare()
-	t.write(2, `{"haul": "far"}`, 3, `{"haul":"310"}`) // Under the name of a quantity, OpenSearch's sink would refuse this mixture at once.
+	t.write(2, `{"haul": "far"}`, 3, `{"haul":"310"}`)
 	t.sync(0, "")
 	t.declare("haul: bigint")
 	for range 2 {
@@ -415,6 +423,7 @@ func droppedFromAMirror(t *mirrorTrial) {
 
 func proposedFileFits(t *mirrorTrial) {
 	t.invoices = "proposed_invoice"
+	t.acceptRounding(map[string]string{"total_amount": "double", "due": "date"})
 	t.write(17, `{"name":"é\\","n":9007199254740993,"ratio":0.123456789,"total":{"amount":-1234567890123456789012.5},`+
 		`"paid":true,"due":"2027-01-01T04:00:00.123456+01:00","day":"1969-12-31"}`)
 	run := func(code int, saying string, args ...string) {

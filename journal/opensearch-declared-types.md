@@ -35,6 +35,6 @@ So that search needs a column or a line in a template, and `q=Fresno` needs noth
 We meant to delete the guessing. But `allow_unmapped_fields` cannot change while an index is open, so there a new field without a type would be missed in silence.
 Left to the dynamic templates that such an index has, a new field would round its first large id, and make text of a quoted amount, both of which d2c6d7c4 gets right.
 Nor can their wrong ranges become errors. A field of text refuses a range only if it is not indexed, which cannot change and would end its other searches, or under a setting of the whole cluster that ends prefixes too.
-So the guessing stays for those indexes alone, with its tests. Delete it once they need no longer be served.
+So the guessing stayed for those indexes alone, until [the sink came to refuse them](opensearch-templates-and-aliases.md#indexes-with-guessed-types).
 
 **Tests.** The stories in `integration/opensearch_declared_test.go`.

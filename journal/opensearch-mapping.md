@@ -125,4 +125,4 @@ We generated 5,792 spellings, and compared `_ignored` and the indexed moment wit
 They were invented zones, the year 0000 with slashes, and milliseconds with over six decimals or many leading zeros. The sink now refuses them. It already refused 30 February, hour 24, leap seconds and long fractions.
 We meant to check zones with `time.LoadLocation`, but Go knows `America/Coyhaique`, and Java 17.0.15 passed over it. So the sink has a fixed list, and the test sends every name in it.
 
-**Tests.** The stories in `integration/opensearch_mapping_test.go` and `integration/opensearch_dates_test.go`.
+All of this guessing [has since been deleted](opensearch-templates-and-aliases.md#indexes-with-guessed-types), with its tests.

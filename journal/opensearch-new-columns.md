@@ -14,11 +14,11 @@ The gate copies the index's mapping and the settings that searches depend on. It
 A partition stores that it is rewriting the table, makes a gate, and only then maps the column. After a commit, any partition deletes the gates whose columns all partitions have, or all lack, unless one is rewriting the table. [A column that is being dropped](bugs/a-dropped-column-gave-part-of-its-sum.md) has a gate too.
 No gate's name is used twice, so a late delete cannot remove one that a later start counts on. A table that is still loading gets no gate, and its alias waits for the columns instead.
 
-A tester found three ways past it. `*.keyword` met no guard, and now does. An alias that is made amid the fill lacks the gate, and a point in time keeps its old documents under the new mapping. The sink can prevent neither, and `TestOpenSearchCountsEveryRowOfAColumn` shows both.
-It shows a fourth too: hits that are only asked for the column, with `_source`, `fields` or `docvalue_fields`, lack it in some rows. Those options apply as hits are fetched, and the gate has none. Only failing every search could prevent that.
+A tester found three ways past it. `*.keyword` met no guard, and now does. An alias that is made amid the fill lacks the gate, and a point in time keeps its old documents under the new mapping. We thought that the sink could prevent neither, but [it now gives such an alias the gate](opensearch-templates-and-aliases.md).
+There is a fourth too: hits that are only asked for the column, with `_source`, `fields` or `docvalue_fields`, lack it in some rows. Those options apply as hits are fetched, and the gate has none. Only failing every search could prevent that.
 
 **Cost.** While there is a gate, a `GET` by id through the alias fails, as does a search of a field that a dynamic template has mapped since. The sink needs the right to create and delete it.
-If the table's index is deleted meanwhile, the gate answers with no rows until the sink makes a new one. An index of an earlier release gets no gate, since its cluster may allow partial results.
+If the table's index is deleted meanwhile, the gate answers with no rows until the sink makes a new one.
 
 ## Readings that outlast a fill
 

@@ -19,27 +19,36 @@ import (
 // aliasFilter hides from readers all that is not a row. OpenSearch gives it back as it was sent.
 const aliasFilter = `{"term":{"deleted":false}}`
 
+// readAliases returns the definitions of some aliases, by index and name. There are none if the index or alias that the path names is missing.
+func (d *Destination) readAliases(ctx context.Context, path string) (map[string]map[string]object, error) {
+	var answer json.RawMessage
+	if err := d.call(ctx, http.MethodGet, path, nil, &answer); status(err) == http.StatusNotFound {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var indexes map[string]struct{ Aliases map[string]object }
+	decoder := json.NewDecoder(bytes.NewReader(answer))
+	decoder.UseNumber() // A filter that is sent back must keep all digits of an id.
+	err := decoder.Decode(&indexes)
+	aliases := map[string]map[string]object{}
+	for name, index := range indexes {
+		aliases[name] = index.Aliases
+	}
+	return aliases, err
+}
+
 // checkAlias refuses a table's alias if searches through it would find more than the table's rows. It need not exist.
 // A copy that was running waits instead, since a snapshot that is restored under another name brings the alias along.
 func (d *Destination) checkAlias(ctx context.Context, s sink.Session, t *tables.Table) error {
-	var indexes map[string]struct {
-		Aliases map[string]struct{ Filter json.RawMessage }
-	}
-	err := d.call(ctx, http.MethodGet, "/_alias/"+url.PathEscape(t.Index)+"?expand_wildcards=all", nil, &indexes)
-	if status(err) == http.StatusNotFound {
-		return nil
-	} else if err != nil {
+	indexes, err := d.readAliases(ctx, "/_alias/"+url.PathEscape(t.Index)+"?expand_wildcards=all")
+	if err != nil {
 		return err
 	}
 	for _, index := range slices.Sorted(maps.Keys(indexes)) {
-		alias, has := indexes[index].Aliases[t.Index]
-		switch {
-		case strings.HasPrefix(index, gatePrefix(t)):
-		case has && index != t.Index+StorageSuffix:
+		if _, has := indexes[index][t.Index]; has && index != t.Index+StorageSuffix && !strings.HasPrefix(index, gatePrefix(t)) {
 			err = fmt.Errorf("%s is an alias of the index %s, whose documents a search would find beside the sink's; "+
-				"take the alias off that index, with any that begin with %[1]s%[3]s-, or choose a name that is free", t.Index, index, StorageSuffix)
-		case has && !bytes.Contains(alias.Filter, []byte(aliasFilter)):
-			err = fmt.Errorf("the alias %s does not hide tombstones; give it the filter %s", t.Index, aliasFilter)
+				"if that index has replaced this sink's, stop this sink; otherwise take the alias off that index, with any that begin with %[1]s%[3]s-, or choose a name that is free", t.Index, index, StorageSuffix)
 		}
 	}
 	if err != nil && !s.Returning {
@@ -55,15 +64,14 @@ func aliasPrefix(s sink.Session, t *tables.Table) string {
 
 // listAliases returns the actions that remove a partition's aliases of a table, all but own, and whether that one is there.
 func (d *Destination) listAliases(ctx context.Context, s sink.Session, t *tables.Table, own string) (evictions []object, found bool, _ error) {
-	var indexes map[string]struct{ Aliases map[string]json.RawMessage }
-	err := d.call(ctx, http.MethodGet, storage(t)+"/_alias", nil, &indexes)
+	indexes, err := d.readAliases(ctx, storage(t)+"/_alias")
 	index := t.Index + StorageSuffix
-	for alias := range indexes[index].Aliases {
+	for alias := range indexes[index] {
 		if alias != own && strings.HasPrefix(alias, aliasPrefix(s, t)) {
 			evictions = append(evictions, object{"remove": object{"index": index, "alias": alias}})
 		}
 	}
-	return evictions, indexes[index].Aliases[own] != nil, err
+	return evictions, indexes[index][own] != nil, err
 }
 
 // addAliases gives this copy its aliases, and returns the actions that remove those of all

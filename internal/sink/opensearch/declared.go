@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,16 +19,17 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// In an index that this release creates, a field has a type only if the user has declared one, with a column or in an index template.
+// A field has a type only if the user has declared one, with a column or in an index template.
 // A query on any other field is an error. A search by words finds every value, in one field of text. See journal/opensearch-declared-types.md.
 
 const (
 	// wordsField is a name that no column can have.
 	wordsField = "@words"
-	// wordsFeature is in the Requires of a partition with such an index. Searches would miss what a build wrote without that field.
-	wordsFeature = "words in documents"
-	// untypedTemplate begins the names of the dynamic templates that leave a field without a type. Those of unguardedTemplate give it no guard.
-	untypedTemplate, unguardedTemplate = ownTemplatePrefix + "untyped_", ownTemplatePrefix + "undeclared_"
+	// wordsFeature is in the Requires of each partition. Searches would miss what a build wrote without that field.
+	wordsFeature      = "words in documents"
+	ownTemplatePrefix = "rangefeed_"
+	// untypedTemplate begins the names of the dynamic templates that leave a field without a type.
+	untypedTemplate = ownTemplatePrefix + "untyped_"
 
 	// OpenSearch's parser refuses a longer name or number, even where it indexes nothing.
 	maxFieldNameBytes, maxNumberBytes = 50_000, 1000
@@ -36,34 +38,38 @@ const (
 // unindexed is the definition of a field that takes any JSON, and that no query may name.
 func unindexed() object { return object{"type": "object", "enabled": false} }
 
-// isDeclared reports whether an index was created under this rule. Nobody can take a field out of a mapping, as they could a mark in _meta.
-func (m mapping) isDeclared() bool { return m.Properties[wordsField] != nil }
-
-func anyDeclared(mappings map[string]mapping) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(mappings)), mapping.isDeclared)
+// checkDeclared refuses an index in which an earlier release has guessed types. OpenSearch can neither change those, nor make an open
+// index refuse a query of a field without one. Nobody can take wordsField out of a mapping, as they could the mark in _meta.
+func (d *Destination) checkDeclared(ctx context.Context, s sink.Session, t *tables.Table) error {
+	m, err := d.readMapping(ctx, t)
+	if err == nil && !m.Owner.Declared && m.Properties[wordsField] == nil && m.Properties["deleted"] != nil {
+		return sink.Fatal(fmt.Errorf("the index %s%s was made by an earlier release, which guessed the types of its fields, so its searches can be wrong; nothing has been changed: %s",
+			t.Index, StorageSuffix, reloadSteps(s, t, "a column or a template for each field that your searches name")))
+	} else if status(err) == http.StatusNotFound {
+		return nil
+	}
+	return err
 }
 
 // looksIntoValues reports whether OpenSearch may index fields of a value.
 func (m mapping) looksIntoValues() bool {
 	enabled := m.inValue["value"].Enabled
-	return !m.isDeclared() || enabled == nil || *enabled
+	return enabled == nil || *enabled
 }
 
 // wantsWords is false if the user's template has turned off the indexing of values. When the sink does so, it sets "dynamic" too.
 func (m mapping) wantsWords() bool {
-	return m.isDeclared() && (m.looksIntoValues() || m.inValue["value"].Dynamic != "")
+	return m.looksIntoValues() || m.inValue["value"].Dynamic != ""
 }
 
-// closeMapping keeps OpenSearch from guessing types in a new index. That has been created without a
-// mapping of "value", so that this can see what the user's index template says of it.
-func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mapping) (mapping, error) {
-	if m.hasGuards || m.hasTemplate(unguardedTemplate+"string") {
-		return m, nil
-	}
-	if err := m.checkNestedRules(t); err != nil {
+// closeMapping returns an index's mapping, once that keeps OpenSearch from guessing types. The index has been
+// created without a mapping of "value", so that this can see what the user's index template says of it.
+func (d *Destination) closeMapping(ctx context.Context, t *tables.Table) (mapping, error) {
+	m, err := d.readMapping(ctx, t)
+	if err != nil || m.hasTemplate(untypedTemplate+"string") {
 		return m, err
 	}
-	if err := d.setDefaultFields(ctx, t); err != nil {
+	if err := m.checkNestedRules(t); err != nil {
 		return m, err
 	}
 	templates, fields := slices.Clone(m.Templates), map[string]object{}
@@ -83,7 +89,7 @@ func (d *Destination) closeMapping(ctx context.Context, t *tables.Table, m mappi
 	top := update["properties"].(map[string]object)
 	switch value, mapped := m.inValue["value"]; {
 	case !mapped && t.Value == tables.Text:
-		top["value"] = textWithKeyword(maxKeywordLength)
+		top["value"] = object{"type": "text"}
 	case !mapped:
 		top["value"] = untyped("")
 		top["value"]["dynamic"] = false
@@ -149,7 +155,7 @@ func (m mapping) objectsWithRules() (paths []string) {
 	return paths
 }
 
-// setDefaultFields chooses the fields for a search that names none, and makes room for guards, unless the user's template has.
+// setDefaultFields chooses the fields for a search that names none, and makes room for columns and guards, unless the user's template has.
 func (d *Destination) setDefaultFields(ctx context.Context, t *tables.Table) error {
 	searched := []string{wordsField, "value_text", "key"} // The default, "*", would count as a field without a type.
 	if t.Value == tables.Text {
@@ -164,7 +170,7 @@ func (d *Destination) setDefaultFields(ctx context.Context, t *tables.Table) err
 
 // appendContent appends the members that hold a value.
 func (m mapping) appendContent(dst []byte, t *tables.Table, value []byte) []byte {
-	isJSON := m.isDeclared() && (t.Value == tables.JSON || t.Value == tables.Any && tables.IsJSON(value))
+	isJSON := t.Value == tables.JSON || t.Value == tables.Any && tables.IsJSON(value)
 	if isJSON && !isParsable(value) {
 		dst = ndjson.AppendField(dst, "value_text", value)
 	} else {
@@ -204,7 +210,7 @@ func kindOf(text string, quoted bool) string {
 	switch {
 	case quoted:
 		return "string"
-	case isBoolean(text):
+	case text == "true" || text == "false":
 		return "boolean"
 	case strings.ContainsAny(text, ".eE"):
 		return "double"
@@ -219,7 +225,7 @@ func (m mapping) hides(scalar, kind string) bool {
 		case mapped && !f.isObject():
 			return f.Index != nil && !*f.Index || f.Type == "binary"
 		case mapped && !f.isIndexedObject():
-			return m.hasGuards && !m.isOwn(path)
+			return !m.isOwn(path)
 		case !mapped && m.dynamicAt(path) != "false":
 			rule := m.usersRule(path, "object")
 			if path == scalar {
@@ -255,4 +261,39 @@ func eachToken(value []byte, visit func(token jsontext.Token, isName bool)) {
 		within, count := d.StackIndex(d.StackDepth())
 		visit(token, within == '{' && count%2 == 1)
 	}
+}
+
+// eachScalar visits the numbers, strings and booleans of a value that OpenSearch would index as JSON, with their fields' paths.
+func eachScalar(t *tables.Table, value []byte, visit func(path, text string, quoted bool)) {
+	if isIndexedAsJSON(t.Value, value) {
+		eachScalarUnder("value", math.MaxInt, value, visit)
+	}
+}
+
+// eachScalarUnder is eachScalar for the JSON of any field. It adds no further name to a path that is longer than some limit.
+func eachScalarUnder(root string, maxPathBytes int, value []byte, visit func(path, text string, quoted bool)) {
+	if isTooDeep(value) {
+		return
+	}
+	d := jsontext.NewDecoder(bytes.NewBuffer(value), jsontext.AllowDuplicateNames(true))
+	var walk func(path string)
+	walk = func(path string) {
+		token, _ := d.ReadToken() // The value is known to be JSON.
+		switch kind := token.Kind(); kind {
+		case '{', '[':
+			for d.PeekKind() != '}' && d.PeekKind() != ']' {
+				inner := path
+				if kind == '{' {
+					if name, _ := d.ReadToken(); len(path) <= maxPathBytes {
+						inner += "." + name.String()
+					}
+				}
+				walk(inner)
+			}
+			_, _ = d.ReadToken()
+		case '"', '0', 't', 'f':
+			visit(path, token.String(), kind == '"')
+		}
+	}
+	walk(root)
 }

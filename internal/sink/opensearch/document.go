@@ -48,15 +48,26 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	t := e.set.Lookup(c.Key)
 	// This also checks that a value is JSON. One that broke the request's
 	// framing could write any document.
-	var misfit error
-	e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
-	if misfit != nil {
+	if misfit := e.setRow(t, c); misfit != nil {
 		return dst, misfit
 	}
 	if err := e.mappings[t.Name].checkValue(t, c); err != nil {
 		return dst, err
 	}
 	return e.appendRow(dst, t, c), nil
+}
+
+// setRow puts a change's columns into e.row. Those that do not fit the table or the index are null, and it returns the first reason.
+func (e *encoder) setRow(t *tables.Table, c client.Change) (misfit error) {
+	e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
+	for i, column := range t.Columns {
+		if err := e.mappings[t.Name].checkCell(t, column, e.row[i]); err != nil {
+			if e.row[i].Null = true; misfit == nil && !c.Delete {
+				misfit = err
+			}
+		}
+	}
+	return misfit
 }
 
 // checkValue returns the reason why the fields of a value cannot be indexed, if they are to be.
@@ -68,10 +79,10 @@ func (m mapping) checkValue(t *tables.Table, c client.Change) error {
 		return errTooDeep
 	case hasTinyNumber(c.Value):
 		return errTinyNumber
-	case m.isDeclared() && isIndexedAsJSON(t.Value, c.Value) && !isParsable(c.Value):
+	case isIndexedAsJSON(t.Value, c.Value) && !isParsable(c.Value):
 		return errUnparsable
 	}
-	return m.checkExact(t, c)
+	return nil
 }
 
 var errTooDeep = fmt.Errorf("its value is over %d levels deep, where each dot in a field's name is one", maxDepth)

@@ -41,7 +41,7 @@ func FuzzNoChangeBreaksOutOfItsTwoLines(f *testing.F) {
 			set.Tables[0].Value = tables.JSON
 		}
 		body, err := (&encoder{set: set}).appendAction([]byte(earlier), client.Change{TS: 7, Key: key, Value: value})
-		if errors.Is(err, errTooDeep) && len(value) > maxDepth && string(body) == earlier {
+		if (errors.Is(err, errTooDeep) && len(value) > maxDepth || errors.Is(err, errUnparsable) && !isParsable(value)) && string(body) == earlier {
 			return
 		}
 		if (err == nil) != (anyValue || tables.IsJSON(value)) || err == nil && !anyValue && !json.Valid(value) || err != nil && string(body) != earlier {

@@ -57,32 +57,20 @@ func isSettled(t *tables.Table, column string, all []progressRecord) bool {
 	})
 }
 
-// mapUngated is mapColumns for Open. It leaves those that need a gate to mapGated, unless the mapping has them already, and so may refuse their type.
-func (d *Destination) mapUngated(ctx context.Context, t *tables.Table, stored progressRecord) error {
-	added := unfilled(t, stored)
-	if len(added) == 0 {
-		return d.mapColumns(ctx, t, t.ChangedSince(stored.Columns))
-	}
-	m, err := d.readMapping(ctx, t)
-	if err != nil {
-		return err
-	}
-	return d.mapColumns(ctx, t, slices.DeleteFunc(t.ChangedSince(stored.Columns), func(i int) bool {
-		name := t.Columns[i].Name
-		return m.isDeclared() && slices.Contains(added, name) && m.Properties[name] == nil
-	}))
-}
-
 // mapGated makes any gate that is needed, and maps the columns that are not among filled. The stored progress must say that the table is being rewritten.
-func (w *writer) mapGated(ctx context.Context, t *tables.Table, filled tables.Definitions) error {
+func (w *writer) mapGated(ctx context.Context, t *tables.Table, filled tables.Definitions) (err error) {
 	var own progressRecord
-	if own.Columns = filled; !w.encoder.mappings[t.Name].isDeclared() || len(partial(t, own)) == 0 {
+	if own.Columns = filled; len(partial(t, own)) == 0 {
 		return nil
 	}
 	if err := w.gate(ctx, t); err != nil {
 		return fmt.Errorf("keep searches from the new or dropped columns of %s until its documents are rewritten, with an empty index %s*: %w", t.Index, gatePrefix(t), err)
 	}
-	return w.d.mapColumns(ctx, t, t.ChangedSince(filled))
+	if err := w.d.mapFields(ctx, t, nil); err != nil {
+		return err
+	}
+	w.encoder.mappings[t.Name], err = w.d.readMapping(ctx, t)
+	return err
 }
 
 // gate never counts on a gate that is there, since another partition may have decided to delete that one.
@@ -129,7 +117,7 @@ func (w *writer) gate(ctx context.Context, t *tables.Table) error {
 // ungateFilled follows a commit. As in showLoaded, the last partition to finish sees that all have.
 func (w *writer) ungateFilled(ctx context.Context) error {
 	for _, t := range w.d.set.Tables {
-		if slices.Contains(w.ungated, t) || !w.encoder.mappings[t.Name].isDeclared() {
+		if slices.Contains(w.ungated, t) {
 			continue
 		}
 		if done, err := w.ungate(ctx, t); err != nil {

@@ -50,9 +50,7 @@ func (d *Destination) listGates(ctx context.Context, t *tables.Table) (map[strin
 // createGate returns its name, and the actions that put it into the searches of a table, including those through the user's own aliases.
 func (d *Destination) createGate(ctx context.Context, t *tables.Table, columns []string) (string, []object, error) {
 	var indexes map[string]struct {
-		Aliases map[string]struct {
-			Hidden *bool `json:"is_hidden"`
-		}
+		Aliases            map[string]object
 		Settings, Mappings object
 	}
 	if err := d.call(ctx, http.MethodGet, storage(t)+"?flat_settings=true", nil, &indexes); err != nil {
@@ -66,7 +64,9 @@ func (d *Destination) createGate(ctx context.Context, t *tables.Table, columns [
 	unindexDates(fields)
 	fields[guardTarget] = targetField()
 	for _, column := range columns {
-		fields[column] = gatedField(column)
+		definition, _ := fields[column].(object)
+		further, _ := definition["fields"].(object)
+		fields[column] = gatedField(column, slices.Collect(maps.Keys(further))...)
 	}
 	gateReferences(fields, columns)
 	index.Mappings["_meta"] = object{"rangefeed_gate": columns}
@@ -86,23 +86,29 @@ func (d *Destination) createGate(ctx context.Context, t *tables.Table, columns [
 		return "", nil, errors.Join(errors.New("OpenSearch has not started its shard"), d.deleteGates(ctx, map[string][]string{name: columns}))
 	}
 	actions := []object{{"add": object{"index": name, "alias": t.Index}}}
-	for alias, has := range index.Aliases {
-		if alias != t.Index && !strings.HasPrefix(alias, t.Index+StorageSuffix+"-") {
-			add := object{"index": name, "alias": alias}
-			if has.Hidden != nil { // All of an alias's indexes must agree on that.
-				add["is_hidden"] = *has.Hidden
-			}
-			actions = append(actions, object{"add": add})
+	for alias, definition := range index.Aliases {
+		if alias != t.Index && !isOwnAlias(t, alias) {
+			actions = append(actions, addToGate(name, alias, definition))
 		}
 	}
 	return name, actions, nil
 }
 
-func gatedField(name string) object {
+// addToGate returns the action that has an alias of a table's index cover a gate too.
+func addToGate(gate, alias string, definition object) object {
+	return addAlias(gate, alias, object{"is_hidden": definition["is_hidden"]}) // All of an alias's indexes must agree on that.
+}
+
+// gatedField guards a field, its keyword, and any further ones that index the same value.
+func gatedField(name string, further ...string) object {
 	guards := object{}
 	for guard, definition := range guardFields("") {
 		guards[guard+"_"+name] = definition // As in echoOf.
-		guards[guard+"__"+name] = object{"properties": object{"keyword": definition}}
+		inner := object{"keyword": definition}
+		for _, other := range further {
+			inner[other] = definition
+		}
+		guards[guard+"__"+name] = object{"properties": inner}
 	}
 	return object{"enabled": false, "properties": guards}
 }

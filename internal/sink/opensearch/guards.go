@@ -28,7 +28,7 @@ const (
 	// ownMark is a further alias in an object that the sink has turned off, and not the user.
 	ownMark = "@undeclared"
 
-	depthLimit = "index.mapping.depth.limit"
+	fieldLimit, depthLimit = "index.mapping.total_fields.limit", "index.mapping.depth.limit"
 
 	maxGuardedDepth, maxGuardedBytes = 16, 255
 	// A new index gets these limits, unless the user's template has others. A guard is twice as deep as its field.
@@ -56,7 +56,7 @@ func untyped(scope string) object {
 	return definition
 }
 
-// guardColumns gives each json column its guard. An index of an earlier release may have no room for them, and goes on as it was.
+// guardColumns gives each json column its guard.
 func (d *Destination) guardColumns(ctx context.Context, t *tables.Table, m mapping) error {
 	fields := object{}
 	for _, c := range t.Columns {
@@ -67,11 +67,7 @@ func (d *Destination) guardColumns(ctx context.Context, t *tables.Table, m mappi
 	if len(fields) == 0 {
 		return nil
 	}
-	err := d.updateMapping(ctx, t, object{"properties": fields})
-	if status(err) == http.StatusBadRequest && !m.isDeclared() {
-		return nil
-	}
-	return asUnguarded(t, err)
+	return asUnguarded(t, d.updateMapping(ctx, t, object{"properties": fields}))
 }
 
 func asUnguarded(t *tables.Table, err error) error {
@@ -111,7 +107,7 @@ func (w *writer) findUnguarded(changes []client.Change) (unguarded map[*tables.T
 	for _, c := range changes {
 		t := w.d.set.Lookup(c.Key)
 		m := w.encoder.mappings[t.Name]
-		if !m.hasGuards || !t.Owns(c.Key) {
+		if !t.Owns(c.Key) {
 			continue
 		}
 		visit := func(path, _ string, _ bool) {
@@ -213,7 +209,7 @@ func (m mapping) nextGuard(scalar string) (fields map[string]object, dynamic boo
 		}
 		fits := !m.isFull && (!m.isCrowded || m.members[parent] < manyNames) && m.canGuard(path)
 		switch {
-		case !off && m.dynamicAt(path) != "false" && (!m.wouldGuess(path) || !fits || m.hasRuleFor(path)):
+		case !off && m.dynamicAt(path) != "false" && (m.dynamicAt(path) != "true" || !fits || m.hasRuleFor(path)):
 			return nil, true
 		case !fits:
 			return m.guardOf(parent, scope), false

@@ -23,40 +23,9 @@ const (
 	// read a few at a time: as many as should come to fetchBytes, by the size of the last ones.
 	minFetchDocuments, maxFetchDocuments = 2, 64
 	fetchBytes                           = 8 << 20
-
-	// An index may have 1,000 fields by default, and a text column takes up to four: itself, its source in the value, and the keyword of each.
-	// So a table with over manyColumns gets room for the most columns that a file may have, unless the user has set that limit.
-	manyColumns             = 100
-	fieldLimit, ampleFields = "index.mapping.total_fields.limit", 3000
 )
 
 type object = map[string]any
-
-// maxKeywordLength is the most units of UTF-16 that are sure to fit Lucene's 32,766 bytes.
-const maxKeywordLength = 10_922
-
-func textWithKeyword(length int) object {
-	return object{"type": "text", "fields": object{"keyword": object{"type": "keyword", "ignore_above": length}}}
-}
-
-// fieldMapping returns the mapping of a typed column. A decimal is exact in the
-// document, and indexed as a double, which tells apart any two of up to 15 digits.
-func fieldMapping(t tables.Type) object {
-	switch t.Kind {
-	case tables.TextKind:
-		return textWithKeyword(maxKeywordLength)
-	case tables.BigintKind:
-		return object{"type": "long"}
-	case tables.DoubleKind, tables.DecimalKind:
-		return object{"type": "double"}
-	case tables.BooleanKind:
-		return object{"type": "boolean"}
-	case tables.TimestampKind, tables.DateKind:
-		return object{"type": "date"}
-	default:
-		return unindexed()
-	}
-}
 
 // An indexState tells a table's index from an earlier or later one of its name, and from itself before it was restored or set back.
 type indexState struct {
@@ -66,8 +35,7 @@ type indexState struct {
 	markers []shardMarker
 	setBack bool // Whether Open has found that a shard has lost its marker.
 	// mayReroute says that it has an ingest pipeline, and other shards to which that could send a document.
-	mayReroute  bool
-	hasPipeline bool
+	mayReroute bool
 }
 
 // continues reports whether the index has all that it had.
@@ -93,9 +61,8 @@ func (d *Destination) identify(ctx context.Context, t *tables.Table) (state inde
 	}
 	state.identity = settings["index.uuid"] + "/" + settings["index.history.uuid"]
 	for _, name := range []string{"index.default_pipeline", "index.final_pipeline"} {
-		state.hasPipeline = state.hasPipeline || settings[name] != "" && settings[name] != "_none"
+		state.mayReroute = state.mayReroute || settings[name] != "" && settings[name] != "_none" && count > 1
 	}
-	state.mayReroute = state.hasPipeline && count > 1
 	state.shards, err = d.readShards(ctx, t, count)
 	return state, err
 }
@@ -128,7 +95,7 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 		if err := d.checkSource(ctx, t); err != nil {
 			return state, false, err
 		}
-		return state, false, d.mapUngated(ctx, t, stored)
+		return state, false, d.mapFields(ctx, t, unfilled(t, stored)) // Those need a gate first.
 	case home && !gone:
 		return state, false, sink.Fatal(fmt.Errorf("the index %s%s has been restored or has had a shard set back, and some of its shards may be older than the progress in it; "+
 			"delete all of this sink's indexes and start it as a new one", t.Index, StorageSuffix))
@@ -174,7 +141,10 @@ func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table
 	}
 	err = d.checkUnused(ctx, s, t, remedy)
 	if err == nil {
-		return state, d.mapColumns(ctx, t, t.ChangedSince(nil)) // Another partition may have made it from an older file.
+		if err := d.setDefaultFields(ctx, t); err != nil {
+			return indexState{}, err
+		}
+		return state, d.mapFields(ctx, t, nil)
 	}
 	// Another copy of this partition may have begun since we looked.
 	stored, _, again := d.readProgress(ctx, s)
@@ -187,7 +157,7 @@ func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table
 	return indexState{}, err
 }
 
-// createIndex leaves the mapping of whole values to the user's index template, and to mapValues.
+// createIndex maps only the field that aliases filter by, since a request's mapping would override the user's index template.
 func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables.Table) error {
 	if err := d.findAlias(ctx, t); status(err) != http.StatusNotFound {
 		return err
@@ -202,23 +172,10 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	if err != nil && status(err) != http.StatusNotFound {
 		return err
 	}
-	fields := object{
-		"key":          object{"type": "keyword"},
-		"key_base64":   object{"type": "keyword"},
-		"value_text":   fieldMapping(tables.Type{Kind: tables.TextKind}),
-		"value_base64": object{"type": "binary"},
-		"ts":           object{"type": "long"},
-		"deleted":      object{"type": "boolean"},
-		"rangefeed":    unindexed(),
-		wordsField:     object{"type": "text"},
-	}
-	for _, c := range t.Columns[:min(len(t.Columns), manyColumns)] { // mapColumns makes room for the others.
-		fields[c.Name] = fieldMapping(c.Type)
-	}
 	body, _ := json.Marshal(object{
 		"aliases":  object{loadingAlias(t): object{"filter": json.RawMessage(aliasFilter)}},
 		"settings": object{"index.query.parse.allow_unmapped_fields": false},
-		"mappings": object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields},
+		"mappings": object{"_meta": object{"rangefeed_sink": s.Name, "rangefeed_declared": true}, "properties": object{"deleted": object{"type": "boolean"}}},
 	})
 	err = d.call(ctx, http.MethodPut, storage(t), body, nil)
 	if status(err) == http.StatusNotFound && !d.opened.Load() {
@@ -230,7 +187,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	if again := d.findAlias(ctx, t); status(again) != http.StatusNotFound {
 		return again
 	}
-	return sink.Fatal(fmt.Errorf("create the index %s%s with the alias %[1]s; choose a name that is free: %[3]w", t.Index, StorageSuffix, err))
+	return sink.Fatal(fmt.Errorf("create the index %s%s with the alias %[1]s; choose a name that is free, or have your index template map each field that it refers to: %[3]w", t.Index, StorageSuffix, err))
 }
 
 // checkUnused refuses an index that is another sink's or has documents of this partition.
@@ -264,34 +221,14 @@ func (d *Destination) checkSource(ctx context.Context, t *tables.Table) error {
 	if err != nil {
 		return err
 	}
+	if !m.isIndexedObject() {
+		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s is not enabled, so no search would find a row; take that out of your template, and delete the empty index", t.Index, StorageSuffix))
+	}
 	if len(m.Source) > 0 {
 		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s restricts _source, from which the sink reads timestamps and fills in new columns; "+
 			"take that out of your template, and delete the index if it is empty or load a new one", t.Index, StorageSuffix))
 	}
 	return nil
-}
-
-// mapColumns maps a table's columns at these positions.
-func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, changed []int) error {
-	if len(changed) == 0 {
-		return nil
-	}
-	if len(t.Columns) > manyColumns {
-		if err := d.call(ctx, http.MethodPut, storage(t)+"/_settings?preserve_existing=true", fmt.Appendf(nil, `{%q:%d}`, fieldLimit, ampleFields), nil); err != nil {
-			return fmt.Errorf("make room for the %d columns of %s: %w", len(t.Columns), t.Index, err)
-		}
-	}
-	fields := object{}
-	for _, i := range changed {
-		fields[t.Columns[i].Name] = fieldMapping(t.Columns[i].Type)
-	}
-	err := d.updateMapping(ctx, t, object{"properties": fields})
-	if namesMappingLimit(err) {
-		return sink.Fatal(fmt.Errorf("map the new columns of %s; raise its %s: %w", t.Index, fieldLimit, err))
-	} else if status(err) == http.StatusBadRequest {
-		return sink.Fatal(fmt.Errorf("map the new columns of %s; a field cannot change its type, so give the column a new name: %w", t.Index, err))
-	}
-	return err
 }
 
 // Backfill implements sink.Backfiller. It writes each document again under its own timestamp,
@@ -311,7 +248,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			return err
 		}
 	}
-	if err := w.checkStoredNumbers(ctx); err != nil { // Only now can no earlier copy write any more.
+	if err := w.checkStoredCells(ctx, filled); err != nil { // Only now can no earlier copy write any more.
 		return err
 	}
 	for _, t := range w.d.set.Tables {
@@ -322,8 +259,8 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			return err
 		}
 		// A document with a misfit is reported, and gets the columns that do fit.
-		encode := func(e *encoder, dst []byte, c client.Change) (_ []byte, misfit error) {
-			e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
+		encode := func(e *encoder, dst []byte, c client.Change) ([]byte, error) {
+			misfit := e.setRow(t, c)
 			return e.appendRow(dst, t, c), misfit
 		}
 		err := w.eachStored(ctx, t, func(c client.Change) error {

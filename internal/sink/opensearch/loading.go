@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -99,7 +100,7 @@ func (w *writer) haveLoaded(all []progressRecord, t *tables.Table) bool {
 
 // giveAlias gives a table's index its readers' alias, in one step with any other actions.
 func (d *Destination) giveAlias(ctx context.Context, t *tables.Table, others ...object) error {
-	if err := d.checkNoIndexHasName(ctx, t); err != nil {
+	if err := cmp.Or(d.checkNoIndexHasName(ctx, t), d.checkAlias(ctx, sink.Session{}, t)); err != nil {
 		return err
 	}
 	if err := d.refresh(ctx, t); err != nil {

@@ -49,6 +49,8 @@ type Config struct {
 	Secure func(*http.Transport) http.RoundTripper
 	// KeepClusterSettings leaves it to the user to turn off partial results.
 	KeepClusterSettings bool
+	// Replace has an entry TABLE=OLD for each table that is to take over the aliases of the index OLD. If there is one table, OLD is enough.
+	Replace []string
 
 	Tables *tables.Set
 }
@@ -67,6 +69,8 @@ type Destination struct {
 	opened atomic.Bool
 
 	keepsClusterSettings bool
+	// replaces has the index that a table takes the place of, as a table of which nothing else is known.
+	replaces map[*tables.Table]*tables.Table
 }
 
 // New checks cfg. It does not connect.
@@ -79,6 +83,10 @@ func New(cfg Config) (*Destination, error) {
 	if err := CheckTables(set); err != nil {
 		return nil, err
 	}
+	replaces, err := parseReplacements(set, cfg.Replace)
+	if err != nil {
+		return nil, err
+	}
 	plain := redial.Probed(&http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxBulksInFlight + 1})
 	var transport http.RoundTripper = plain
 	if cfg.Secure != nil {
@@ -86,7 +94,7 @@ func New(cfg Config) (*Destination, error) {
 	}
 	return &Destination{
 		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: keepMethod}, token: newToken(),
-		place: u.Host + strings.TrimSuffix(u.Path, "/"), keepsClusterSettings: cfg.KeepClusterSettings,
+		place: u.Host + strings.TrimSuffix(u.Path, "/"), keepsClusterSettings: cfg.KeepClusterSettings, replaces: replaces,
 	}, nil
 }
 
@@ -123,14 +131,23 @@ type progressRecord struct {
 	Markers map[string][]shardMarker `json:"witnesses,omitempty"`
 	// Rewriting lists the tables whose documents may have the columns of some other file than the stored one.
 	Rewriting []string `json:"rewriting,omitempty"`
-	// NumbersChecked says that no marked field has rounded a number of this partition. An earlier release drops it.
-	NumbersChecked bool `json:"numbers_checked,omitempty"`
+	// CellsChecked says that the index's fields hold this partition's columns exactly. An earlier release drops it.
+	CellsChecked bool `json:"cells_checked,omitempty"`
 }
 
 // Open implements sink.Destination.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
 	if err := d.checkLengths(s); err != nil {
 		return nil, sink.Progress{}, err
+	}
+	for _, t := range d.set.Tables {
+		err := d.checkDeclared(ctx, s, t)
+		if err == nil {
+			_, err = d.hasReplaced(ctx, t)
+		}
+		if err != nil {
+			return nil, sink.Progress{}, err
+		}
 	}
 	stored, at, err := d.readProgress(ctx, s)
 	if err != nil {
@@ -152,7 +169,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 			err = d.checkSiblingsShards(ctx, t, state, siblings, home)
 		}
 		if err == nil {
-			mappings[t.Name], err = d.mapValues(ctx, t, state)
+			mappings[t.Name], err = d.closeMapping(ctx, t)
 		}
 		if err == nil {
 			err = d.guardColumns(ctx, t, mappings[t.Name])
@@ -164,7 +181,10 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 			p = p.Anew(t.Name)
 		}
 	}
-	if anyDeclared(mappings) && !d.keepsClusterSettings {
+	if err := d.tendAliases(ctx); err != nil {
+		return nil, sink.Progress{}, err
+	}
+	if !d.keepsClusterSettings {
 		if err := d.forbidPartialResults(ctx); err != nil {
 			return nil, sink.Progress{}, err
 		}
@@ -173,7 +193,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		stored.Rewriting = slices.Sorted(maps.Keys(indexes)) // The progress was restored, and the other indexes may have had a later file.
 	}
 	w := newWriter(ctx, d, s, at, indexes, stored.Rewriting)
-	w.encoder.mappings, w.numbersChecked = mappings, stored.NumbersChecked
+	w.encoder.mappings, w.cellsChecked = mappings, stored.CellsChecked || stored.Version == 0
 	if err := w.readReached(ctx, stored.Start); err != nil {
 		w.Close()
 		return nil, sink.Progress{}, err

@@ -3,7 +3,6 @@ package opensearch
 import (
 	"context"
 	"fmt"
-	"net/http"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -68,7 +67,7 @@ func (d *Destination) fenceSibling(ctx context.Context, sibling sink.Session) er
 	var all []object
 	for _, t := range d.set.Tables {
 		evictions, _, err := d.listAliases(ctx, sibling, t, "")
-		if err != nil && status(err) != http.StatusNotFound {
+		if err != nil {
 			return err
 		}
 		all = append(all, evictions...)

@@ -12,10 +12,7 @@ import (
 // kinds are the values of match_mapping_type.
 var kinds = []string{"string", "date", "long", "double", "boolean", "object"}
 
-// userMaps reports whether a dynamic template of the user's may choose the type of a new field of some kind.
-func (m mapping) userMaps(path, kind string) bool { return m.usersRule(path, kind) != nil }
-
-// usersRule returns the first such template, or nil.
+// usersRule returns the first dynamic template of the user's that may choose the type of a new field of some kind, or nil.
 func (m mapping) usersRule(path, kind string) object {
 	for name, rule := range m.rules() {
 		if !strings.HasPrefix(name, ownTemplatePrefix) && mayMatch(rule, path, kind) {

@@ -78,13 +78,14 @@ type writer struct {
 	stop     context.CancelFunc
 	senders  sync.WaitGroup
 
-	indexes        map[string]indexState       // As Open or the last commit found them.
-	reached        map[string]client.Timestamp // See reachedDocument.
-	rewriting      []string                    // For the next commit to store.
-	sole           bool                        // Whether this connection has its aliases, and has removed all others.
-	numbersChecked bool                        // As in progressRecord.
-	shown          []*tables.Table             // Those that are known to have their readers' alias.
-	ungated        []*tables.Table             // Those that are known to have no gate for which this partition must answer.
+	indexes      map[string]indexState       // As Open or the last commit found them.
+	reached      map[string]client.Timestamp // See reachedDocument.
+	rewriting    []string                    // For the next commit to store.
+	sole         bool                        // Whether this connection has its aliases, and has removed all others.
+	cellsChecked bool                        // As in progressRecord.
+	shown        []*tables.Table             // Those that are known to have their readers' alias.
+	ungated      []*tables.Table             // Those that are known to have no gate for which this partition must answer.
+	replaced     []*tables.Table             // Those that are known to have the aliases of the index that they replace.
 	// unmarked says that changes have been sent since the markers were written.
 	unmarked bool
 	// readsBack says for each table whether Open found that its index mayReroute.
@@ -114,20 +115,17 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 			}
 		})
 	}
+	w.senders.Go(func() { d.keepTendingAliases(ctx) })
 	return w
 }
 
 func (w *writer) write(ctx context.Context, changes []client.Change) error {
 	first := 0
 	for i, c := range changes {
-		fields := w.newFields(c)
-		if len(fields) == 0 && !mayHaveSlowNumeral(c.Value) {
+		if !mayHaveSlowNumeral(c.Value) {
 			continue
 		}
 		if err := w.enqueue(changes[first:i], (*encoder).appendAction); err != nil {
-			return err
-		}
-		if err := w.mapFields(ctx, c, fields); err != nil {
 			return err
 		}
 		refusal, err := w.checkNumerals(ctx, c)
@@ -315,7 +313,7 @@ func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bo
 				again.add(b.changes[i], append(again.body, b.lines(i)...))
 				rejected[r], busy = true, failure(item.Status, item.Error)
 			default:
-				err = w.session.Refuse(b.changes[i], w.d.explain(ctx, w.d.set.Lookup(b.changes[i].Key), item))
+				err = w.session.Refuse(b.changes[i], &statusError{item.Status, item.Error})
 			}
 		default:
 			err = fmt.Errorf("write key %q: %w", b.changes[i].Key, failure(item.Status, item.Error))
@@ -471,16 +469,19 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.showLoaded(ctx, p); err != nil {
 		return err
 	}
-	return w.ungateFilled(ctx)
+	if err := w.ungateFilled(ctx); err != nil {
+		return err
+	}
+	if err := w.d.tendAliases(ctx); err != nil {
+		return err
+	}
+	return w.replaceCaughtUp(ctx)
 }
 
 // storeProgress makes this connection the sole one, or else writes the markers first.
 func (w *writer) storeProgress(ctx context.Context, p sink.Progress) (err error) {
 	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Markers: map[string][]shardMarker{}, Rewriting: w.rewriting}
-	record.NumbersChecked = w.numbersChecked
-	if anyDeclared(w.encoder.mappings) {
-		record.Requires = append(slices.Clone(p.Requires), wordsFeature)
-	}
+	record.CellsChecked, record.Requires = w.cellsChecked, append(slices.Clone(p.Requires), wordsFeature)
 	for _, t := range w.d.set.Tables {
 		state, err := w.d.identify(ctx, t)
 		if err != nil {

@@ -1,0 +1,124 @@
+package opensearch
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"math/big"
+	"strconv"
+	"time"
+	"unicode/utf16"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// OpenSearch rounds, or passes over, many a value that its field cannot hold, and searches then miss the row. The sink refuses those.
+
+// A field with this entry in its "meta" takes them, since the user has accepted that.
+const inexactKey, inexactValue = "rangefeed", "inexact"
+
+// checkCell returns the reason why searches would be wrong about one column of a row.
+func (m mapping) checkCell(t *tables.Table, c tables.Column, cell tables.Value) error {
+	f := m.top[c.Name]
+	if cell.Null {
+		return nil
+	}
+	const newIndex = `load a new index whose template maps %s as %s (see "Loading a new index" in docs/sinks/opensearch.md)`
+	unit := time.Microsecond
+	if c.Type.Kind == tables.DateKind {
+		unit = 24 * time.Hour
+	}
+	if f.Type == "date_nanos" && (cell.Int < 0 || cell.Int > math.MaxInt64/int64(unit)) {
+		return fmt.Errorf("its column %s is %s, and a field of date_nanos holds only the times from 1970 to 2262; "+newIndex, c.Name, c.Type.AppendText(nil, cell), c.Name, `{"type":"date"}`)
+	}
+	if f.Meta[inexactKey] == inexactValue {
+		return nil
+	}
+	name := c.Name
+	loss, better := f.loses(c.Type, cell)
+	for suffix, further := range f.Fields {
+		if itsLoss, itsBetter := further.loses(c.Type, cell); itsLoss != "" {
+			name, loss, better = c.Name+"."+suffix, itsLoss, itsBetter
+		}
+	}
+	if loss == "" {
+		return nil
+	}
+	var definition object
+	_ = json.Unmarshal(m.Properties[c.Name], &definition) // It has been read before.
+	meta := map[string]string{}
+	maps.Copy(meta, f.Meta)
+	meta[inexactKey], definition["meta"] = inexactValue, meta
+	accept, _ := json.Marshal(object{"properties": object{c.Name: definition}})
+	return fmt.Errorf("searches would be wrong about its column %s, which is %.40q, since the field %s %s; either "+newIndex+", or accept that by sending PUT %s/_mapping %s and starting the sink again",
+		c.Name, c.Type.AppendText(nil, cell), name, loss, c.Name, better, storage(t), accept)
+}
+
+// loses says what a field would do to a value that it cannot hold, and which definition would hold that. Both are empty for any other value.
+func (f field) loses(t tables.Type, cell tables.Value) (loss, better string) {
+	switch {
+	case f.IgnoreAbove != nil && len(cell.Bytes) > *f.IgnoreAbove && len(utf16.Encode([]rune(string(cell.Bytes)))) > *f.IgnoreAbove:
+		return fmt.Sprintf("passes over texts of more than %d characters", *f.IgnoreAbove), `{"type":"text"}, which is searched by its words alone`
+	case f.Type == "date" && t.Kind == tables.TimestampKind && cell.Int%1000 != 0:
+		return "compares times only to the millisecond", `{"type":"date_nanos"}`
+	case t.Kind == tables.BigintKind && f.Type == "long", t.Kind == tables.DoubleKind && f.Type == "double":
+	case (t.Kind == tables.BigintKind || t.Kind == tables.DoubleKind || t.Kind == tables.DecimalKind) && f.rounds(string(t.AppendText(nil, cell))):
+		return "is a " + f.Type + ", which has too few digits", "a type with enough digits, if there is one"
+	}
+	return "", ""
+}
+
+// rounds reports whether a field would take a number for another.
+func (f field) rounds(number string) bool {
+	exact, _ := new(big.Rat).SetString(number)
+	n, _ := exact.Float64()
+	var indexed string
+	switch {
+	case wholeTypes[f.Type] > 0:
+		whole := exact.Num()
+		if whole.Sign() < 0 && f.Type != "unsigned_long" {
+			whole.Not(whole)
+		}
+		return !exact.IsInt() || whole.Sign() < 0 || whole.BitLen() > wholeTypes[f.Type]
+	case f.Type == "scaled_float":
+		factor, ok := new(big.Rat).SetString(strconv.FormatFloat(f.Scaling, 'g', -1, 64))
+		return !ok || !exact.Mul(exact, factor).IsInt() || math.Abs(n*f.Scaling) > 1e15
+	case f.Type == "half_float":
+		const smallestNormal = 0x1p-14
+		return n != 0 && math.Abs(n) < smallestNormal || tables.Shortest(strconv.FormatFloat(n, 'g', 3, 64)) != tables.Shortest(number)
+	case f.Type == "float":
+		indexed = strconv.FormatFloat(n, 'g', -1, 32)
+	case f.Type == "double":
+		indexed = strconv.FormatFloat(n, 'g', -1, 64)
+	default:
+		return false
+	}
+	return tables.Shortest(indexed) != tables.Shortest(number)
+}
+
+// checkStoredCells reads this partition's rows once, if an earlier release has written them without checkCell.
+func (w *writer) checkStoredCells(ctx context.Context, filled tables.Definitions) error {
+	for _, t := range w.d.set.Tables {
+		if w.cellsChecked || len(t.ChangedSince(filled)) == len(t.Columns) {
+			continue
+		}
+		err := w.eachStored(ctx, t, func(c client.Change) error {
+			row, _ := t.Row(nil, c.Key, c.Value, false) // A misfit is null, and has been refused.
+			for i, column := range t.Columns {
+				if err := w.encoder.mappings[t.Name].checkCell(t, column, row[i]); err != nil && filled[t.Name+"."+column.Name] != "" {
+					return sink.Fatal(fmt.Errorf("an earlier release has written the key %q to the index %s%s, but %w", c.Key, t.Index, StorageSuffix, err))
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	w.cellsChecked = true
+	return nil
+}

@@ -1,0 +1,67 @@
+# OpenSearch: templates, aliases, and values that a field cannot hold
+
+A team that set up search in the usual way got two wrong answers, and four more were already listed as known issues. All findings below are from OpenSearch 2.19.6. Nothing here was timed.
+
+## The template was overridden
+
+The request that created an index mapped every column, and a request's mapping wins over a template's. A template that made `origin` a keyword was ignored, so a `term` search found nothing.
+
+| Option | Verdict |
+|---|---|
+| Read the templates, and merge them in the sink | It needs a right on the whole cluster, and a copy of OpenSearch's rules for three kinds of template |
+| Refuse any template that maps a column | It needs the same, and leaves no way to choose an analyzer |
+| Create the index almost bare, read its mapping, and add what is missing | Chosen. OpenSearch does the merging |
+
+`deleted` stays in the request, because an alias's filter is checked as the index is created. Dynamic templates never apply to a field that is mapped explicitly, so the sink applies the first matching one to a column itself.
+
+The old request had a second job: OpenSearch refused it if a column had changed its type. A table of the types that suit each kind of column now does that, and needs no record of who mapped a field.
+
+**Cost.** A template that sorts or filters by a column must now map it.
+
+## An alias without the filter showed deleted rows
+
+| Option | Verdict |
+|---|---|
+| Really delete, and keep the progress in another index | OpenSearch forgets a deleted version, so a replay would revive the row. The progress would no longer go along with a restored index |
+| A default search pipeline that filters | It needs a module, and by OpenSearch's documents is not applied to a search of several indexes. We did not run it |
+| Stop at an unfiltered alias | The alias goes on answering wrongly, and now goes stale too |
+| The sink moves the aliases, with `--replace`, and adds the filter to any that lacks it | Chosen |
+
+The sink looks every second and not only at commits, since a fill or a long `--interval` has none. The same look hides an alias during a first load, and puts [a gate](opensearch-new-columns.md) under one that is made amid a fill.
+An alias that is made by hand without the filter is wrong for up to that second, or while the sink is stopped.
+
+`--replace` names the old index, and not an alias. A flag that named the alias would have two sinks take it from each other, and would take an alias of several tables from the others.
+"Caught up" means that the old index has no document above the new one's lowest checkpoint. That needs no clock, and no search goes back in time. On a busy table it is true only once the old sink has stopped.
+
+## Times, texts and decimals
+
+A row with a cell that its field would round or pass over is refused, unless the field's `meta` accepts that. The check reads the real mapping, so it covers a template's `float` or `ignore_above` too.
+
+We first made `date_nanos` the default, since times with microseconds are far more common than times before 1970. A trial ended that:
+
+| With `date_nanos` | Result |
+|---|---|
+| Sorting together with an index that has `date` | Wrong without an error: 2 January came before 1 January, as 1798848000000 and 1798847999999500000 |
+| `lte` with `\|\|/d`, for a row at 23:59:59.9995 | Missed without an error |
+| `lt 9999-12-31`, `gt 1900-01-01` | The search failed |
+
+With `date` and only whole milliseconds, all of these are right. We also thought of indexing a time outside 1970 to 2262 as the nearest one inside, but `< 1970-01-01` would then miss it.
+
+**Cost.** A table with microseconds, with texts of over 10,922 characters or with decimals of over 15 digits stops its sink until the user has chosen. An index from before this check is read once, and stops its sink in the same way.
+Whole values have no keyword in a new index, since refusing every long value would stop sinks that have no columns at all.
+
+## Indexes with guessed types
+
+[We had kept the guessing](opensearch-declared-types.md#indexes-that-are-already-there) for them, with wrong ranges that no mapping could turn into errors. The sink now refuses such an index and names the steps of a reload, and the guessing is deleted.
+The tests use indexes that the earlier builds really wrote, in `integration/testdata/opensearch`.
+
+## What stays a limit
+
+| Limit | Why the sink cannot end it |
+|---|---|
+| A `lenient` query skips fields without a type | The query asks for that |
+| A narrow pattern in `fields` skips names that the mapping has no room for | [Only stopping at ordinary data could prevent it](opensearch-guards.md#what-no-mapping-can-do). We had thought that this held for every query, but the same pattern inside a query string fails |
+| Amid a fill, some hits lack the new column | Documents are rewritten one by one, and an alias cannot hide a member of `_source`. A new index with `--replace` gains the column at one moment |
+| `INDEX-storage`, by name or by a pattern, has tombstones and no gate | An index has no filter of its own. `index.hidden` would keep patterns from it, but by OpenSearch's documents a search of all indexes would then leave the table out |
+
+**Tests.** `TestOpenSearchAsUsersSetItUp`, and the stories `AliasThatIsMadeAmidAFillHidesTheColumnToo`, `LenientQuerySkipsOnlyFieldsWithoutAType` and `NarrowPatternCoversOnlyTheNamesOfTheMapping` of `TestOpenSearch`.
