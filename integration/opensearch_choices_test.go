@@ -29,10 +29,7 @@ func TestOpenSearchAsUsersSetItUp(t *testing.T) {
 		"IndexWithGuessedTypesIsLoadedIntoANewOne":   guessedIndexes,
 		"IndexOfTheLastReleaseIsCheckedOnceAndWorks": indexOfTheLastRelease,
 	} {
-		t.Run(title, func(t *testing.T) {
-			t.Parallel()
-			story(t, o, l)
-		})
+		t.Run(title, func(t *testing.T) { story(t, o, l) }) // One at a time, since OpenSearch has one queue for all changes of mappings.
 	}
 }
 
