@@ -192,13 +192,16 @@ func usersAliases(t *testing.T, o openSearchSystem, _ *lab) {
 
 func aliasOfATemplate(t *testing.T, o openSearchSystem, _ *lab) {
 	f := filling{t, o, "with_alias"}
-	o.putTemplate(t, f.name, `"aliases":{"from_template":{}}`)
+	o.putTemplate(t, f.name, `"aliases":{"from_template":{},"with_alias":{}}`)
 	f.load(0)
-	if err := o.call("GET", "/from_template/_count", nil, nil); !strings.Contains(fmt.Sprint(err), "index_not_found") {
-		t.Errorf("while a partition has not loaded, a search gives %v", err)
+	for _, alias := range []string{"from_template", f.name} {
+		if err := o.call("GET", "/"+alias+"/_count", nil, nil); !strings.Contains(fmt.Sprint(err), "index_not_found") {
+			t.Errorf("while a partition has not loaded, a search of %s gives %v", alias, err)
+		}
 	}
 	f.load(1)
 	o.expectCounts(t, "from_template", map[string]int{"*:*": 2})
+	o.expectCounts(t, f.name, map[string]int{"*:*": 2})
 }
 
 func (o openSearchSystem) expectAliasOf(t *testing.T, index string, aliases ...string) {
@@ -218,6 +221,7 @@ func replacingAnIndex(t *testing.T, o openSearchSystem, l *lab) {
 	must(t, l.commit(t.Context(), numbered("moved/", 0, 20, 10)))
 	run("moved", l.now(t)).expectExit(t, 0, "")
 	must(t, o.call("PUT", "/moved-storage/_alias/moved_own", nil, nil))
+	o.putTemplate(t, "moved_v2", `"aliases":{"moved_own":{}}`)
 	next := func(partition string, until client.Timestamp) {
 		run("moved_v2", until, "--replace", "moved", "--partition", partition).expectExit(t, 0, "")
 	}

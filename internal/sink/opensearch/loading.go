@@ -63,8 +63,10 @@ func (w *writer) showLoaded(ctx context.Context, p sink.Progress) error {
 
 // show reports whether a table that this partition has loaded has its alias by now.
 func (w *writer) show(ctx context.Context, t *tables.Table) (bool, error) {
-	if err := w.d.hasAlias(ctx, t, t.Index); status(err) != http.StatusNotFound {
-		return true, err
+	if err := w.d.hasAlias(ctx, t, loadingAlias(t)); status(err) == http.StatusNotFound {
+		return true, w.d.hasAlias(ctx, t, t.Index)
+	} else if err != nil {
+		return false, err
 	}
 	all, err := w.readPartitions(ctx)
 	if err != nil || !w.haveLoaded(all, t) {

@@ -26,7 +26,7 @@ func isOwnAlias(t *tables.Table, alias string) bool {
 	return strings.HasPrefix(alias, t.Index+StorageSuffix+"-")
 }
 
-// parkedPrefix begins what a user's alias is called until the index is loaded. No sink's name, and so no aliasPrefix, has an @.
+// parkedPrefix begins what a user's alias is called until the index is loaded, and has taken the place of any old one. No sink's name, and so no aliasPrefix, has an @.
 func parkedPrefix(t *tables.Table) string { return loadingAlias(t) + "@" }
 
 func addAlias(index, alias string, definition object) object {
@@ -85,20 +85,22 @@ func (d *Destination) tendAliases(ctx context.Context) error {
 			return err
 		}
 		var actions []object
-		index, loading := t.Index+StorageSuffix, aliases[loadingAlias(t)] != nil && aliases[t.Index] == nil
+		index, loading := t.Index+StorageSuffix, aliases[loadingAlias(t)] != nil
+		// An alias that a template gives to both indexes would find each row twice.
+		awaitsOld := d.replaces[t] != nil && aliases[d.replaces[t].Index] == nil
 		for alias, definition := range aliases {
 			name, parked := strings.CutPrefix(alias, parkedPrefix(t))
 			if !parked && isOwnAlias(t, alias) {
 				continue
 			}
-			if loading {
+			if loading || awaitsOld && name != t.Index {
 				name = parkedPrefix(t) + name
 			}
 			if filtered, changed := onlyRows(definition); changed || name != alias {
 				actions = append(actions, removeAlias(index, alias), addAlias(index, name, filtered))
 			}
 			for gate, covered := range gates {
-				if covered[t.Index] != nil && covered[name] == nil && !loading {
+				if covered[t.Index] != nil && covered[name] == nil && !isOwnAlias(t, name) {
 					actions = append(actions, addToGate(gate, name, definition))
 				}
 			}
