@@ -92,8 +92,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sink-model](sink-model.md): a model of an operator, run against every sink, and what it has found.
 - [sink-parts](sink-parts.md): the parts of a sink's core.
 - [sink-limits](sink-limits.md): one rule for a destination's limits of size, time and rate.
-- [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, and what becomes of older indexes.
+- [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, while the sink still guessed them.
 - [opensearch-declared-types](opensearch-declared-types.md) and [opensearch-guards](opensearch-guards.md): why a query of a field without a type fails, and how.
+- [opensearch-templates-and-aliases](opensearch-templates-and-aliases.md): obeying a template, moving aliases, and refusing what a field cannot hold.
 - [opensearch-new-columns](opensearch-new-columns.md): an empty index that fails searches of a column until it is filled in.
 - [what-readers-of-lakes-and-search-must-do](what-readers-of-lakes-and-search-must-do.md): the caveats that no sink can remove.
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
