@@ -44,7 +44,7 @@ func (p *Planner) whyNoPlace(r *directory.Range) string {
 		s := &p.stores[id]
 		var reason string
 		switch {
-		case !s.planned, r.ReplicaOn(s.Id) != 0 && s.fit():
+		case !s.planned, r.VoterOn(s.Id):
 			continue
 		case !s.Up:
 			reason = "down"

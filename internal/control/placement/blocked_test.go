@@ -17,7 +17,9 @@ func TestARepairThatCannotBeginSaysWhy(t *testing.T) {
 	}
 	expect("")
 	w.set(false, 1)
+	w.stores[1].Slow = true // That is not why.
 	expect("cannot leave store 1, since there is no other store: add one")
+	w.stores[1].Slow = false
 	w.add(1, "new")
 	w.stores[3].UsedBytes, w.stores[3].RoomBytes = 1e6, 1e6
 	w.setSizes(func(int) uint64 { return 1e7 })
