@@ -44,7 +44,7 @@ With commas, all the writers that were tried agree that a bare empty cell is nul
 | Refuse a cell that the writers mean differently | Chosen. It costs one flag for a file with tabs that has an empty or quoted cell |
 
 Two signs are still taken from the file: a quoted name in the header, and a cell `\N` among tabs when every backslash is an escape. A file with tabs from pandas whose text is `\N` would be misread by the second, unless it is given `--quotes csv`.
-`NULL` is never a null by default, since it is a name too. Real exports of PostgreSQL, MySQL, Spark, DuckDB and pandas were imported.
+`NULL` is never a null by default, since it is a name too. Among tabs it is refused, because `mysql --batch` writes it. Real exports of PostgreSQL, MySQL, Spark, DuckDB and pandas were imported.
 
 ## Times and booleans
 

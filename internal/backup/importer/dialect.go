@@ -73,6 +73,7 @@ var (
 	doubtQuote     = doubt("a cell begins with a quote, which may enclose it or be part of it: "+sayWriter, func(c cell) bool { return strings.HasPrefix(c.written, `"`) })
 	doubtBackslash = doubt("a cell has a backslash, which may begin an escape or be part of it: "+sayWriter, func(c cell) bool { return strings.Contains(c.written, `\`) })
 	doubtNullMark  = doubt(`a cell is \N, which may be a null or a text: `+sayNull, func(c cell) bool { return c.written == nullMark })
+	doubtNullWord  = doubt(`a cell is NULL: give --null NULL if that is a null, as from mysql --batch, or --null '\N' if it is text`, func(c cell) bool { return c.written == "NULL" })
 	doubtLines     = doubt("a quoted cell runs over lines that could be rows of their own: give --quotes csv if the quotes enclose one cell, or --quotes text if they are part of the cells",
 		func(c cell) bool { return strings.Contains(c.text, "\n") })
 	// A quote that is escaped as Spark and MySQL do it breaks the rules of CSV. A backslash does not.
@@ -103,7 +104,7 @@ func (f *File) chooseDialect(ctx context.Context) (dialect, error) {
 		default:
 			o.Quotes, d.doubts = QuotesAreText, append(d.doubts, doubtQuote)
 			if o.Nulls == nil {
-				d.doubts = append(d.doubts, doubtEmpty)
+				d.doubts = append(d.doubts, doubtEmpty, doubtNullWord)
 			}
 			if !signs.plainBackslash {
 				d.doubts = append(d.doubts, doubtBackslash)
@@ -118,6 +119,9 @@ func (f *File) chooseDialect(ctx context.Context) (dialect, error) {
 		d.nulls = append(slices.Clone(o.Nulls), nullMark)
 	case o.Nulls == nil && d.quotesEnclose:
 		d.nulls = []string{""}
+	}
+	if o.Escapes == MySQLEscapes && o.Nulls == nil {
+		d.doubts = append(d.doubts, doubtNullWord)
 	}
 	if o.Escapes == "" {
 		d.doubts = append(d.doubts, doubtDoubled)

@@ -39,7 +39,7 @@ func TestACellInDoubtIsRefusedUntilItsAdviceIsFollowed(t *testing.T) {
 	advice := map[string]Options{
 		"--quotes csv": {Quotes: QuotesEnclose}, "--quotes text": {Quotes: QuotesAreText},
 		"--escapes postgres": {Escapes: PostgresEscapes}, "--escapes mysql": {Escapes: MySQLEscapes}, "--escapes spark": {Escapes: SparkEscapes},
-		"--escapes none": {Escapes: NoEscapes}, `--null '\N'`: {Nulls: []string{`\N`}}, "--null ''": {Nulls: []string{""}},
+		"--null NULL": {Nulls: []string{"NULL"}}, "--escapes none": {Escapes: NoEscapes}, `--null '\N'`: {Nulls: []string{`\N`}}, "--null ''": {Nulls: []string{""}},
 	}
 	for _, c := range []struct {
 		delimiter rune
@@ -48,6 +48,7 @@ func TestACellInDoubtIsRefusedUntilItsAdviceIsFollowed(t *testing.T) {
 	}{
 		{'\t', ``, map[string]string{"--quotes csv": `null`, "--escapes postgres": `""`, "--quotes text": `""`}},
 		{'\t', `"a"`, map[string]string{"--quotes csv": `"a"`, "--escapes postgres": `"\"a\""`, "--quotes text": `"\"a\""`}},
+		{'\t', `NULL`, map[string]string{"--null NULL": `null`, `--null '\N'`: `"NULL"`}},
 		{'|', `C:\new`, map[string]string{"--quotes csv": `"C:\\new"`, "--escapes postgres": `"C:\new"`, "--quotes text": `"C:\\new"`}},
 		{',', `\N`, map[string]string{"--escapes mysql": `null`, `--null '\N'`: `null`, "--null ''": `"\\N"`}},
 		{',', `"a\\b"`, map[string]string{"--escapes spark": `"a\\b"`, "--escapes none": `"a\\\\b"`}},
@@ -63,6 +64,13 @@ func TestACellInDoubtIsRefusedUntilItsAdviceIsFollowed(t *testing.T) {
 				t.Errorf("%q gives %s, and with %s %s", content, refusal, flag, got)
 			}
 		}
+	}
+}
+
+func TestMySQLsWordForNullIsNotTakenForTextUnasked(t *testing.T) {
+	t.Parallel()
+	if got := outcome(t, "id\tx\n1\tNULL\n", Options{Format: CSV, Delimiter: '\t', Escapes: MySQLEscapes}); !strings.Contains(got, "--null NULL") {
+		t.Errorf("it gives %s", got)
 	}
 }
 
