@@ -34,11 +34,13 @@ var ofClients = []string{
 // early are in use at version 3 as well, where the release before keeps or ignores them. Each records or guards an event
 // that cannot be made known later. Its row says what would go wrong without it, even after the upgrade was finalized.
 var early = map[string]string{
-	"ArchiveCarried.deleted": "see SinksRecord.deleted",
-	"Loss.of_copy":           "after accept-copy, a capture node replays commits that the stores lack",
-	"PeerStats.needed":       "a commit passes for settled although an accepted copy of a store may lack it",
-	"SinkReport.discards":    "a restored ledger is accepted with other discards than it had",
-	"SinksRecord.deleted":    "a restored ledger whose name was deleted is accepted without its discards",
+	"ArchiveCarried.deleted":   "see SinksRecord.deleted",
+	"Forgotten.given_up_until": "nothing ends the refusals in a cluster that a release without ids has restored",
+	"OracleRecord.counted":     "after accept-copy, every earlier position is refused",
+	"Loss.of_copy":             "after accept-copy, a capture node replays commits that the stores lack",
+	"PeerStats.needed":         "a commit passes for settled although an accepted copy of a store may lack it",
+	"SinkReport.discards":      "a restored ledger is accepted with other discards than it had",
+	"SinksRecord.deleted":      "a restored ledger whose name was deleted is accepted without its discards",
 }
 
 // protocol returns the members of each message, enum and service, with their numbers.

@@ -131,6 +131,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [hot-keys-in-status](hot-keys-in-status.md): when a key or a refusal is worth showing, and to whom.
 - [web-page](web-page.md): a page that works when the cluster does not.
 - [cluster-version](cluster-version.md): one number for all formats between nodes and on their disks.
+- [one-rolling-upgrade](one-rolling-upgrade.md): why a cluster below version 3 must be stopped, and which checks for earlier builds stay.
 - [parting](parting.md): how a store restarts while a peer is away, and the minutes a year that it saves.
 - [permits-and-upgrades](permits-and-upgrades.md): why permits never expire, and what a rolling upgrade costs.
 - [ready-through-hand-overs](ready-through-hand-overs.md): why several roll calls add up to `ready`.

@@ -62,8 +62,7 @@ func (t *Txn) once(ctx context.Context, key []byte, content string) (Timestamp, 
 	anyRequest := anyRequestKey(key)
 	thisRequest := slices.Concat(anyRequest, []byte(content))
 	if first != 0 && t.probeFor(key) == sequence.ProbeFirst {
-		// Only a new use commits anyRequest, while an earlier release's repeat may commit the key itself again.
-		last, err := onRecord(firstCommit(t.db.newCourier(ctx), anyRequest, sequence.ProbeStart))
+		last, err := t.lastUse(ctx, first, key, anyRequest)
 		if err != nil {
 			return 0, withEnd(ctx, err)
 		} else if last > first {
@@ -84,6 +83,26 @@ func (t *Txn) once(ctx context.Context, key []byte, content string) (Timestamp, 
 		return 0, err
 	}
 	return told, doubt
+}
+
+// lastUse returns the commit of the last request that used a key, which only a restored cluster can have more than one of.
+// A new use commits anyRequest too. An earlier release may commit the key alone, whether for a new use or for a repeat.
+func (t *Txn) lastUse(ctx context.Context, first Timestamp, key, anyRequest []byte) (Timestamp, error) {
+	courier := t.db.newCourier(ctx)
+	told, doubt := firstCommit(courier, key, sequence.ProbeLast)
+	last, err := onRecord(told, doubt)
+	if err != nil || last == 0 {
+		return 0, err
+	}
+	use, err := onRecord(firstCommit(courier, anyRequest, sequence.ProbeStart))
+	if err != nil || use == last {
+		return use, err
+	}
+	forgotten, _ := errors.AsType[*ForgottenError](doubt)
+	if use == 0 && last == first && (forgotten == nil || !forgotten.Ambiguous) {
+		return first, nil
+	}
+	return 0, &ForgottenError{Commit: last, Ambiguous: true}
 }
 
 // checkSame refuses a request that is not the one which committed at first. The absence of its own key

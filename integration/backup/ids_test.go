@@ -15,7 +15,6 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/archive"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // awaitLoggedIDs returns how far the log has come.
@@ -80,6 +79,29 @@ func (s *site) commitKeyAlone(id string) {
 	defer db.Close()
 	_, err = db.Update(s.t.Context(), func(txn *kv.Txn) error { return txn.Lock([]byte(id)) })
 	must(s.t, err)
+}
+
+// wantAmbiguous wants a repeat to be neither confirmed nor applied, with or without its content.
+func (s *site) wantAmbiguous(id string) {
+	s.t.Helper()
+	ctx := s.t.Context()
+	db, err := kv.Connect(ctx, kv.Config{Control: s.ControlAddrs()})
+	must(s.t, err)
+	defer db.Close()
+	for _, once := range []func(*kv.Txn) (kv.Timestamp, error){
+		func(txn *kv.Txn) (kv.Timestamp, error) { return txn.Once(ctx, []byte(id)) },
+		func(txn *kv.Txn) (kv.Timestamp, error) { return txn.OnceFor(ctx, []byte(id), []byte("other")) },
+	} {
+		var told kv.Timestamp
+		var doubt error
+		_, err := db.Update(ctx, func(txn *kv.Txn) error {
+			told, doubt = once(txn)
+			return txn.Set([]byte("paid twice"), nil)
+		})
+		if forgotten, ok := errors.AsType[*kv.ForgottenError](doubt); !ok || !forgotten.Ambiguous || told != 0 || err == nil {
+			s.t.Errorf("a repeat of %q is told %d and %v, and its commit %v", id, told, doubt, err)
+		}
+	}
 }
 
 func TestABackupWithoutIDsRefusesToGuessUntilTheyAreGivenUp(t *testing.T) {
@@ -193,6 +215,7 @@ func TestAnIDThatWasUsedAgainAfterItExpiredStandsForItsLastRequest(t *testing.T)
 	p.primary.payOnce("bare")
 	p.primary.payOnce("of an earlier client")
 	p.primary.payOnce("repeated")
+	p.primary.commitKeyAlone("only of an earlier client")
 	expired := awaitLoggedIDs(t, p.dir, p.primary.now())
 	await(t, "the horizon", func() bool { return p.primary.begin("gc", "--force", "--horizon", expired.String()).Wait() == nil })
 	var last string
@@ -205,6 +228,7 @@ func TestAnIDThatWasUsedAgainAfterItExpiredStandsForItsLastRequest(t *testing.T)
 	await(t, "the key's end", func() bool { return p.primary.payOnce("bare") == 0 })
 	lastBare := p.primary.payOnce("bare")
 	p.primary.commitKeyAlone("of an earlier client")
+	p.primary.commitKeyAlone("only of an earlier client")
 	await(t, "the last key's end", func() bool { return p.primary.payOnce("repeated") == 0 })
 	lastUse := p.primary.payOnce("repeated")
 	awaitLoggedIDs(t, p.dir, lastUse) // A segment has only one commit of a key.
@@ -223,20 +247,12 @@ func TestAnIDThatWasUsedAgainAfterItExpiredStandsForItsLastRequest(t *testing.T)
 		if told := s.payOnce("bare"); told != lastBare {
 			t.Errorf("a request without content that was told %d is now told %d", lastBare, told)
 		}
+		s.wantAmbiguous("of an earlier client")
+		s.wantAmbiguous("repeated")
+		s.wantAmbiguous("only of an earlier client")
 	}
 	p.standby.begin("restore", "--from", p.dir).succeeds()
 	wantLast(p.standby)
-	const issue = "After a restore or a switchover, Go's `Once` and `OnceFor` can answer for the wrong use of a key"
-	if told := p.standby.payOnce("of an earlier client"); told == 0 {
-		t.Error("an earlier client's request was applied twice")
-	} else if told <= expired {
-		knownbug.Excuse(t, issue, "it gave the first use")
-	}
-	if told := p.standby.payOnce("repeated"); told < lastUse {
-		t.Errorf("a request that committed at %d is now told %d", lastUse, told)
-	} else if told > lastUse {
-		knownbug.Excuse(t, issue, "it gave an earlier client's repeat")
-	}
 	next := t.TempDir()
 	p.standby.begin("backup", "--to", next).succeeds()
 	p.standby.Stop()
@@ -343,7 +359,8 @@ func TestAnIDStaysInDoubtThoughATransactionThatAskedForItCommits(t *testing.T) {
 	}
 }
 
-func TestAnIDThatAnEarlierClientRepeatedKeepsItsTimestampAfterARestore(t *testing.T) {
+// Nothing shows whether the second commit was a repeat, or a new use after the first had expired.
+func TestAnIDThatAnEarlierClientRepeatedIsInDoubtOnlyAfterARestore(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Config{}, t.TempDir())
 	p.documented("sink backup")
@@ -352,11 +369,14 @@ func TestAnIDThatAnEarlierClientRepeatedKeepsItsTimestampAfterARestore(t *testin
 	first := p.primary.payOnce("request")
 	awaitLoggedIDs(t, p.dir, first)
 	p.primary.commitKeyAlone("request")
+	p.primary.commitKeyAlone("never repeated")
 	awaitLoggedIDs(t, p.dir, p.primary.now())
-	p.standby.begin("restore", "--from", p.dir).succeeds()
-	if told := p.standby.payOnce("request"); told == 0 {
-		t.Error("the request was applied twice")
-	} else if told != first {
+	if told := p.primary.payOnce("request"); told != first {
 		t.Errorf("a request that committed at %d is now told %d", first, told)
+	}
+	p.standby.begin("restore", "--from", p.dir).succeeds()
+	p.standby.wantAmbiguous("request")
+	if p.standby.payOnce("never repeated") == 0 {
+		t.Error("an earlier client's request was applied twice")
 	}
 }

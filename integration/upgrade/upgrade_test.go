@@ -13,12 +13,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 func check(t *testing.T, err error) {
@@ -28,19 +30,38 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// buildEarlier keeps its sources in one place, so that Go's cache serves the next run.
-func buildEarlier(t *testing.T, earlier string) string {
+// Each of these commits is the last that wrote its formats.
+var builds = map[string]func() (string, error){}
+
+func init() {
+	for _, commit := range []string{"f9a35a2", "ee6a5eae", "d2c6d7c4", "c8955f36"} {
+		builds[commit] = sync.OnceValues(func() (string, error) { return build(commit) })
+	}
+}
+
+// build keeps its sources in one place, so that Go's cache serves the next run.
+func build(commit string) (string, error) {
 	root, err := filepath.Abs("../..")
-	check(t, err)
-	dir := filepath.Join(root, "bin", "test", earlier)
-	cmd := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c",
-		`rm -rf "$1" && mkdir -p "$1" && git archive "$0" go.mod go.sum client cmd internal proto | tar -x -C "$1" &&
-		(cd "$1" && CGO_ENABLED=0 go build -buildvcs=false -o "$1.bin" ./cmd/rangefeed) && rm -r "$1"`, earlier, dir)
+	if err != nil {
+		return "", err
+	}
+	dir := filepath.Join(root, "bin", "test", commit)
+	cmd := exec.CommandContext(context.Background(), "bash", "-euo", "pipefail", "-c",
+		`mkdir -p "$(dirname "$1")" && exec 9>"$1.lock" && flock 9 &&
+		rm -rf "$1" && mkdir "$1" && git archive "$0" go.mod go.sum client cmd internal proto | tar -x -C "$1" &&
+		(cd "$1" && CGO_ENABLED=0 go build -buildvcs=false -o "$1.bin" ./cmd/rangefeed) && rm -r "$1"`, commit, dir)
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("build %s, which takes a clone with its history: %v\n%s", earlier, err, out)
+		return "", fmt.Errorf("build %s, which takes a clone with its history: %w\n%s", commit, err, out)
 	}
-	return dir + ".bin"
+	return dir + ".bin", nil
+}
+
+func binaryOf(t *testing.T, commit string) string {
+	t.Helper()
+	binary, err := builds[commit]()
+	check(t, err)
+	return binary
 }
 
 // A site is a cluster whose nodes all start through one link, which leads to either build.
@@ -49,6 +70,29 @@ type site struct {
 	*cluster.Cluster
 	ctx  context.Context
 	link string
+}
+
+// startSite starts a new cluster with that binary.
+func startSite(t *testing.T, binary string, cfg cluster.Config) site {
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+	t.Cleanup(cancel)
+	s := site{T: t, ctx: ctx, link: filepath.Join(t.TempDir(), "rangefeed")}
+	cfg.Binary, cfg.Captures = s.link, 1
+	var err error
+	s.Cluster, err = cluster.New(cfg)
+	check(t, err)
+	t.Cleanup(func() { check(t, s.Close()) })
+	s.use(binary)
+	s.start()
+	return s
+}
+
+// restart stops all nodes, and starts them with that binary.
+func (s site) restart(binary string) {
+	s.Helper()
+	s.Stop()
+	s.use(binary)
+	s.start()
 }
 
 func (s site) use(binary string) {
@@ -62,11 +106,26 @@ func (s site) start() {
 	check(s.T, s.WaitReady(s.ctx))
 }
 
+func (s site) command(binary string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(s.ctx, binary, args...)
+	cmd.Env = append(os.Environ(), "RANGEFEED_CONTROL="+strings.Join(s.ControlAddrs(), ","), "RANGEFEED_CAPTURE="+s.CaptureAddrs()[0])
+	return cmd
+}
+
+// await waits until something holds.
+func (s site) await(what string, holds func() bool) {
+	s.Helper()
+	for !holds() {
+		if !sleep.For(s.ctx, 100*time.Millisecond) {
+			s.Fatalf("it never happens that %s", what)
+		}
+	}
+}
+
 func (s site) rangefeed(args ...string) string {
 	s.Helper()
 	var stderr strings.Builder
-	cmd := exec.CommandContext(s.ctx, s.link, args...)
-	cmd.Env = append(os.Environ(), "RANGEFEED_CONTROL="+strings.Join(s.ControlAddrs(), ","), "RANGEFEED_CAPTURE="+s.CaptureAddrs()[0])
+	cmd := s.command(s.link, args...)
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
@@ -89,7 +148,8 @@ func (s site) get(address, path string, reply any) {
 
 type status struct {
 	Now       string
-	ClusterID string `json:"cluster_id"`
+	ClusterID string          `json:"cluster_id"`
+	Version   version.Cluster `json:"cluster_version"`
 	Ranges    int
 	Stores    []struct{ ID int }
 	Consumers []struct{ Name, Checkpoint string }
@@ -117,40 +177,55 @@ func (s site) tail(args ...string) (changes []string, position []string) {
 	return changes, position
 }
 
-// says starts a node, and waits until its log has some words.
-func (s site) says(n *cluster.Node, words string) {
+// says starts some nodes, waits until the log of each has some words, and kills them.
+func (s site) says(words string, nodes ...*cluster.Node) {
 	s.Helper()
-	check(s.T, n.Start())
-	for !strings.Contains(n.LogTail(), words) {
-		if !sleep.For(s.ctx, 50*time.Millisecond) {
-			s.Fatalf("%s never says %q:\n%s", n.Name, words, n.LogTail())
+	for _, n := range nodes {
+		check(s.T, n.Start())
+	}
+	for _, n := range nodes {
+		for !strings.Contains(n.LogTail(), words) {
+			if !sleep.For(s.ctx, 50*time.Millisecond) {
+				s.Fatalf("%s never says %q:\n%s", n.Name, words, n.LogTail())
+			}
 		}
 	}
-	n.Kill()
-	check(s.T, os.Truncate(n.Log, 0))
+	for _, n := range nodes {
+		n.Kill()
+		check(s.T, os.Truncate(n.Log, 0))
+	}
+}
+
+// An origin is how a cluster came to be where an upgrade finds it.
+type origin struct {
+	// first has founded the cluster, and last runs it. No upgrade between the two has been finalized.
+	first, last string
+	version     version.Cluster
 }
 
 func TestAStoppedClusterOfAnEarlierBuildStartsWithAllItsDataAndConsumers(t *testing.T) {
-	// Each of these commits is the last that wrote its formats.
-	for _, earlier := range []string{"f9a35a2", "ee6a5eae"} {
-		t.Run(earlier, func(t *testing.T) {
+	t.Parallel()
+	for _, o := range []origin{
+		{"f9a35a2", "f9a35a2", version.None}, {"ee6a5eae", "ee6a5eae", version.None}, {"ee6a5eae", "c8955f36", version.First},
+		{"d2c6d7c4", "d2c6d7c4", version.Sequenced}, {"d2c6d7c4", "c8955f36", version.Sequenced}, {"c8955f36", "c8955f36", version.Recorded},
+	} {
+		t.Run(fmt.Sprintf("%s at version %d", o.last, o.version), func(t *testing.T) {
 			t.Parallel()
-			upgradeFrom(t, earlier)
+			upgradeFrom(t, o)
 		})
 	}
 }
 
-func upgradeFrom(t *testing.T, earlier string) {
-	old, current := buildEarlier(t, earlier), clustertest.Binary(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	s := site{T: t, ctx: ctx, link: filepath.Join(t.TempDir(), "rangefeed")}
-	var err error
-	s.Cluster, err = cluster.New(cluster.Config{Binary: s.link, Controls: 3, Stores: 4, Captures: 1})
-	check(t, err)
-	defer s.Close()
-	s.use(old)
-	s.start()
+func upgradeFrom(t *testing.T, o origin) {
+	old, current := binaryOf(t, o.last), clustertest.Binary(t)
+	s := startSite(t, binaryOf(t, o.first), cluster.Config{Controls: 3, Stores: 4})
+	if o.first != o.last {
+		s.restart(old)
+	}
+	advice, refusal := version.StopAll, "run a release that supports version 4"
+	if o.version == version.None {
+		advice, refusal = "run the same release", "from before cluster versions"
+	}
 	began := s.status().Now
 	s.rangefeed("range", "split", "invoice/3", "invoice/6")
 	write := func(value string) {
@@ -171,29 +246,33 @@ func upgradeFrom(t *testing.T, earlier string) {
 		t.Fatalf("the consumer has yet to read %q", unread)
 	}
 
-	// A rolling upgrade is refused, and leaves the directories to the earlier build.
-	for _, n := range []*cluster.Node{s.Controls[2], s.Stores[0], s.Captures[0]} {
-		n.Stop()
-		s.use(current)
-		s.says(n, "run the same release")
-		s.use(old)
-		s.start()
+	// A rolling upgrade is refused, even by a majority of control, and leaves the directories to the earlier build.
+	if o.version < version.Supported().Oldest {
+		for _, nodes := range [][]*cluster.Node{s.Controls[2:], s.Controls[1:], s.Stores[:1], s.Captures} {
+			for _, n := range nodes {
+				n.Stop()
+			}
+			s.use(current)
+			s.says(advice, nodes...)
+			s.use(old)
+			s.start()
+		}
 	}
 	all, _ := s.tail("--from", began)
 	rows, before := s.rangefeed("kv", "scan", "invoice/"), s.status()
-	if len(before.Consumers) != 2 || before.Consumers[0].Checkpoint == "" || len(before.ClusterID) == 0 || strings.Count(rows, "paid") != 9 {
+	if len(before.Consumers) != 2 || before.Consumers[0].Checkpoint == "" || len(before.ClusterID) == 0 || strings.Count(rows, "paid") != 9 || before.Version != o.version {
 		t.Fatalf("before the upgrade, the status is %+v, and the rows are:\n%s", before, rows)
 	}
 
 	s.Stop()
 	backup := t.TempDir()
 	for _, n := range slices.Concat(s.Controls, s.Stores) {
-		check(t, os.CopyFS(filepath.Join(backup, n.Name), os.DirFS(n.Dir)))
+		check(t, cluster.Snapshot(n.Dir, filepath.Join(backup, n.Name))) // Without the birth times that the refused nodes have noted.
 	}
 	s.use(current)
 	s.start()
 	after := s.status()
-	if after.Now = before.Now; fmt.Sprint(after) != fmt.Sprint(before) {
+	if after.Now, before.Version = before.Now, version.Supported().Oldest; fmt.Sprint(after) != fmt.Sprint(before) {
 		t.Errorf("the status was %+v, and is %+v", before, after)
 	}
 	if got := s.rangefeed("kv", "scan", "invoice/"); got != rows {
@@ -210,6 +289,13 @@ func upgradeFrom(t *testing.T, earlier string) {
 	}
 
 	// The earlier build's writers and consumers go on working, but its nodes are refused.
+	s.await("the upgrade is finalized", func() bool { return s.command(current, "upgrade", "finalize").Run() == nil })
+	for _, n := range slices.Concat(s.Controls, s.Stores[:1]) {
+		s.await(n.Name+" has the new version", func() bool {
+			marker, err := os.ReadFile(filepath.Join(n.Dir, "rangefeed.json"))
+			return err == nil && strings.Contains(string(marker), fmt.Sprintf(`"format":%d`, 4+version.Latest))
+		})
+	}
 	s.use(old)
 	write("archived")
 	if got, _ := s.tail(position...); len(got) != 18 || !slices.Equal(got[:9], unread) {
@@ -217,8 +303,8 @@ func upgradeFrom(t *testing.T, earlier string) {
 	}
 	s.rangefeed("consumer", "ack", "audit", s.status().Now)
 	for _, role := range []string{"store", "capture"} {
-		out, err := exec.CommandContext(ctx, old, role, "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--control", strings.Join(s.ControlAddrs(), ",")).CombinedOutput()
-		if err == nil || !strings.Contains(string(out), "from before cluster versions") {
+		out, err := exec.CommandContext(s.ctx, old, role, "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--control", strings.Join(s.ControlAddrs(), ",")).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), refusal) {
 			t.Errorf("the earlier build's %s node ends with %v:\n%s", role, err, out)
 		}
 	}
@@ -231,15 +317,17 @@ func upgradeFrom(t *testing.T, earlier string) {
 	// The earlier build would misread what this one has written.
 	s.Stop()
 	s.use(old)
-	s.says(s.Controls[0], "run the release that wrote it")
-	s.says(s.Stores[0], "run the release that wrote it")
+	s.says("run the release that wrote it", s.Controls[0], s.Stores[0])
 	s.use(current)
 	s.start()
 	if got := s.rangefeed("kv", "scan", "invoice/"); strings.Count(got, "archived") != 9 {
 		t.Errorf("after the earlier build was tried, the rows are:\n%s", got)
 	}
 
-	// Go back to the backup as docs/backup.md says, and then upgrade again.
+	// Go back to the backup as docs/backup.md says, and then upgrade again. A later build's backup is restored like any other.
+	if o.version != version.None {
+		return
+	}
 	s.Stop()
 	for _, n := range s.Nodes() {
 		if check(t, os.RemoveAll(n.Dir)); n.Role != cluster.Capture {

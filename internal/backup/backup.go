@@ -58,17 +58,15 @@ func (c *Cluster) Take(ctx context.Context, to *archive.Archive, o Options) (m *
 		return nil, err
 	}
 	c.log.Info("all rows are written; completing the backup")
-	var ids *archive.IDs
-	if c.latest.Load().Carries {
-		if ids, err = c.exportIDs(ctx, &pb.ExportRequest{Location: to.Location(), Ts: b.origin.Ts, BytesPerSecond: o.BytesPerSecond}); err != nil {
-			return nil, err
-		}
-		now, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{Carried: true})
-		if err != nil {
-			return nil, err
-		}
-		b.origin.Imports = now.Origin.Imports
+	ids, err := c.exportIDs(ctx, &pb.ExportRequest{Location: to.Location(), Ts: b.origin.Ts, BytesPerSecond: o.BytesPerSecond})
+	if err != nil {
+		return nil, err
 	}
+	carried, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{Carried: true})
+	if err != nil {
+		return nil, err
+	}
+	b.origin.Imports = carried.Origin.Imports
 	if err := c.await(ctx, func(now *pb.ArchiveOrigin) error {
 		return checkDurable(b.origin, now.Timelines, c.latest.Load().Lineage)
 	}); err != nil {

@@ -12,8 +12,6 @@ import (
 
 // A switchover loses nothing, so it carries what the log may lack: all transactions' ids, and control's record of the sinks.
 
-var errCannotCarry = errors.New("some of this cluster's nodes may run a release whose switchover forgets transactions' ids: upgrade them, and run `rangefeed upgrade finalize`")
-
 // A needsUndo is an obstacle to a promotion with no loss that only another demotion can remove.
 type needsUndo struct{ why, then string }
 
@@ -51,9 +49,7 @@ func (s *standby) loadCarriedIDs(ctx context.Context, demotion *pb.ArchiveOrigin
 // checkCarried returns why a standby in the state own cannot take over all that a demoted cluster had.
 func checkCarried(demotion *pb.ArchiveOrigin, own *pb.SurveyResponse) error {
 	if demotion.Carried == nil {
-		return errors.New("an earlier release has recorded the demotion, without the transactions' ids and the sinks' records: upgrade the demoted cluster, and run `rangefeed upgrade finalize` and then `rangefeed demote` on it again")
-	} else if !own.Carries {
-		return errCannotCarry
+		return errors.New("an earlier release has recorded the demotion, without the transactions' ids and the sinks' records: start the demoted cluster with the new binary, and run `rangefeed demote` on it again")
 	}
 	horizon := max(own.Horizon, own.Restore.GetParent().GetTs())
 	for _, h := range demotion.Consumers {

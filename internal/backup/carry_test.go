@@ -9,23 +9,20 @@ import (
 )
 
 func TestAPromotionWithNoLossIsRefusedIfAnythingStaysBehind(t *testing.T) {
-	standby := func(carries bool) *pb.SurveyResponse {
-		return &pb.SurveyResponse{Carries: carries, Restore: &pb.RestoreRecord{Parent: &pb.ArchiveOrigin{Ts: 20}}}
-	}
+	standby := &pb.SurveyResponse{Restore: &pb.RestoreRecord{Parent: &pb.ArchiveOrigin{Ts: 20}}}
 	demotion := func(acknowledged uint64) *pb.ArchiveOrigin {
 		return &pb.ArchiveOrigin{Carried: &pb.ArchiveCarried{Horizon: 10}, Consumers: []*pb.Hold{{Name: "reader", Ts: acknowledged}}}
 	}
 	for want, err := range map[string]error{
-		"an earlier release": checkCarried(&pb.ArchiveOrigin{}, standby(true)),
+		"an earlier release": checkCarried(&pb.ArchiveOrigin{}, standby),
 		"upgrade its nodes":  checkStandby(&pb.ArchiveStandby{Reached: 30, Outdated: true}, 30, &pb.SurveyResponse{Origin: demotion(20)}),
-		"upgrade finalize":   checkCarried(demotion(20), standby(false)),
-		`consumer "reader"`:  checkCarried(demotion(19), standby(true)),
+		`consumer "reader"`:  checkCarried(demotion(19), standby),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want a refusal with %q", err, want)
 		}
 	}
-	if err := checkCarried(demotion(20), standby(true)); err != nil {
+	if err := checkCarried(demotion(20), standby); err != nil {
 		t.Error(err)
 	}
 }
@@ -38,7 +35,7 @@ func TestASwitchoverWaitsForALoadFromBeforeTheStandbysBackup(t *testing.T) {
 			{Ts: 30, Consumers: []*pb.Hold{hold}, Carried: &pb.ArchiveCarried{Sinks: []*pb.SinkEntry{{Report: &pb.SinkReport{Name: "load", LoadBegan: &began}}}}},
 		} {
 			demote := checkStandby(&pb.ArchiveStandby{Backup: 20, Horizon: 20, Reached: 30}, 30, &pb.SurveyResponse{Origin: origin})
-			promote := checkCarried(origin, &pb.SurveyResponse{Carries: true, Restore: &pb.RestoreRecord{Parent: &pb.ArchiveOrigin{Ts: 20}}})
+			promote := checkCarried(origin, &pb.SurveyResponse{Restore: &pb.RestoreRecord{Parent: &pb.ArchiveOrigin{Ts: 20}}})
 			if (demote != nil) != refused || (promote != nil) != refused {
 				t.Errorf("with a load from %d, a demotion gets %v, and a promotion %v", began, demote, promote)
 			}

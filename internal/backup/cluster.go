@@ -24,6 +24,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -37,6 +38,8 @@ const (
 	// patience is how long a command goes on without any progress. It can then be run again.
 	patience = 10 * time.Minute
 )
+
+var errTooOld = errors.New("the cluster's version is older than this command supports, so nothing was changed: use the binary of its nodes, or upgrade. " + version.StopAll)
 
 // A Cluster is a connection to control and to the stores.
 type Cluster struct {
@@ -158,6 +161,9 @@ func (c *Cluster) survey(ctx context.Context) (*pb.SurveyResponse, error) {
 	s, err := askControl(ctx, c, pb.BackupsClient.Survey, &pb.SurveyRequest{})
 	if err != nil {
 		return nil, err
+	}
+	if !s.Carries {
+		return nil, refusal{errTooOld}
 	}
 	if known := c.latest.Load(); known != nil && known.Origin.Cluster != s.Origin.GetCluster() {
 		return nil, refusal{fmt.Errorf("control now answers for cluster %d, and did for cluster %d", s.Origin.GetCluster(), known.Origin.Cluster)}

@@ -2,8 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/rangefeed/rangefeed/internal/archive"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -13,10 +11,6 @@ import (
 // cutBack gives up the changes of which a sealed standby holds only some. Why says what keeps it from reading the rest.
 func (s *standby) cutBack(ctx context.Context, why error) error {
 	from, until := archive.Moment(s.reached()), archive.Moment(timestamp.TS(s.record.At))
-	if !s.latest.Load().Carries {
-		return errors.Join(fmt.Errorf("the standby holds only some of the changes from %s to %s: let it read the rest from %s or, "+
-			"to do without them, upgrade its nodes and run `rangefeed upgrade finalize`. Then run this again", from, until, s.from), why)
-	}
 	s.log.Warn("the standby gives up some changes, of which it holds only a part", "from", from, "to", until, "because", why)
 	return s.update(ctx, func(r *pb.RestoreRecord) error {
 		r.At, r.Standby.CutBack = r.Standby.Reached.Ts, true

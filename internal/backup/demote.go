@@ -43,11 +43,8 @@ func (c *Cluster) Demote(ctx context.Context, to *archive.Archive, force bool) (
 	if err != nil {
 		return nil, err
 	}
-	d, carries := c.latest.Load().Lineage.GetDemotion(), c.latest.Load().Carries
-	onlyStop := force || h.Promoted != 0 && (!carries || !h.LacksCarried(d.GetFinal()))
-	if !onlyStop && !carries {
-		return nil, fmt.Errorf("%w. Nothing was changed", errCannotCarry)
-	}
+	d := c.latest.Load().Lineage.GetDemotion()
+	onlyStop := force || h.Promoted != 0 && !h.LacksCarried(d.GetFinal())
 	if d == nil {
 		if !onlyStop {
 			if err := c.awaitStandby(ctx, to); err != nil {
@@ -112,7 +109,7 @@ func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse)
 		return errors.New("has yet to load its backup")
 	}
 	if note.Outdated {
-		return errors.New("could not take over the transactions' ids: upgrade its nodes, and run `rangefeed upgrade finalize` on it")
+		return errors.New("could not take over the transactions' ids: upgrade its nodes, and its `rangefeed standby`")
 	}
 	if reached := timestamp.TS(note.Reached); note.Reached < began || timestamp.TS(now.Origin.Ts).Sub(reached) > maxDemotionLag {
 		return fmt.Errorf("has reached only %s: see that `rangefeed sink backup` and `rangefeed standby` are running", archive.Moment(reached))

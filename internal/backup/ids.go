@@ -88,9 +88,6 @@ func (r *restore) loadLogsIDs(ctx context.Context, loaded *pb.LoadedIDs, until t
 
 // loadIDs gives the stores those of some ids, which are sorted by their start, that lie above loaded.Until and at or below until.
 func (r *restore) loadIDs(ctx context.Context, loaded *pb.LoadedIDs, until timestamp.TS, all ...*archive.IDs) error {
-	if !r.latest.Load().Carries {
-		return nil
-	}
 	var mu sync.Mutex
 	reached, lost := loaded.Until, loaded.Lost
 	lose := func(p *pb.Period) {

@@ -252,7 +252,7 @@ func (s *standby) leaveNote(ctx context.Context, now *pb.SurveyResponse) error {
 	}
 	return s.from.NoteStandby(ctx, &pb.ArchiveStandby{
 		Cluster: r.Cluster, Backup: r.Parent.Ts, Reached: r.Standby.Reached.GetTs(), Proven: proven, Horizon: max(now.Horizon, r.Parent.Ts),
-		Answered: s.answered, Outdated: !now.Carries,
+		Answered: s.answered,
 	}, timestamp.TS(now.Origin.Ts))
 }
 

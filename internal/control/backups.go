@@ -11,7 +11,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -47,10 +46,9 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 	}
 	resp := &pb.SurveyResponse{
 		Origin: &pb.ArchiveOrigin{Cluster: s.quorum.ClusterID(), Ts: uint64(now), Timelines: timelines, Consumers: s.policy().List(holds, "")},
-		Stores: map[uint64]string{}, Restore: s.restore.Local(), Lineage: s.oracle.Lineage().Lineage, Horizon: holds.Horizon,
+		Stores: map[uint64]string{}, Restore: s.restore.Local(), Lineage: s.oracle.Lineage().Lineage, Horizon: holds.Horizon, Carries: true,
 	}
 	resp.Origin.Lineage = s.oracle.Lineage().Heritage(0, timestamp.Max)
-	resp.Carries = s.node.Version.Active() >= version.Recorded
 	if final := resp.Lineage.GetDemotion().GetFinal(); req.PassOn && final != 0 {
 		if err := s.sinks.Update(ctx, func(r *pb.SinksRecord) error { r.PassedOn = final; return nil }); err != nil {
 			return nil, unavailable(err)
@@ -63,11 +61,9 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 			return nil, unavailable(err)
 		}
 		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Deleted: reports.Deleted, Horizon: holds.Horizon}
-		if resp.Carries {
-			resp.Origin.Imports = &pb.ArchiveImports{Until: uint64(now)}
-			if resp.Origin.Imports.Record, err = s.knownImports(ctx); err != nil {
-				return nil, unavailable(err)
-			}
+		resp.Origin.Imports = &pb.ArchiveImports{Until: uint64(now)}
+		if resp.Origin.Imports.Record, err = s.knownImports(ctx); err != nil {
+			return nil, unavailable(err)
 		}
 		for _, h := range resp.Origin.Consumers {
 			// A sink that stays behind can never come back to its place, so nothing is to be held for that.
@@ -107,7 +103,7 @@ func (s backupService) GiveUpIDs(ctx context.Context, req *pb.GiveUpIDsRequest) 
 	}
 	current := s.timeline()
 	switch lost := s.oracle.Lineage().GetForgotten().GetIds(); {
-	case lost.Empty():
+	case lost.Empty() && s.oracle.Lineage().LostIDs(0, 0) == nil:
 		return &pb.GiveUpIDsResponse{}, nil
 	case !proto.Equal(lost, req.Lost):
 		return nil, status.Error(codes.Aborted, "the cluster has lost more ids meanwhile, so nothing was changed: run the command again")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/directory"
@@ -14,9 +15,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -67,11 +68,6 @@ func (s *server) noteCopiedStart(ctx context.Context) error {
 		r.CopiedStart = &pb.CopiedStart{Ts: uint64(mark)}
 		return nil
 	})
-}
-
-// mayBeCopy reports whether a store that joins may have a copied directory. A build below version 3 does not say.
-func mayBeCopy(req *pb.JoinRequest) bool {
-	return req.StoreId != 0 && (req.Copied || req.Build.Supports().Newest < version.Recorded)
 }
 
 // countCopy runs before a store that may have a copied directory is admitted. A store's original disk would show that
@@ -133,30 +129,13 @@ func (s *server) doubtedCopies(ctx context.Context) (timeline.Chain, error) {
 // Those of a standby can have done so only if they were promoted, so it leaves the matter to its own promotion.
 func (s *server) declareLossOfCopies(ctx context.Context, timelines timeline.Chain, from timestamp.TS, cause string) error {
 	if r := s.restore.Local().GetStandby(); r != nil && !r.Sealed {
-		err := s.restore.Update(ctx, func(r *pb.RestoreRecord) error {
+		return s.restore.Update(ctx, func(r *pb.RestoreRecord) error {
 			r.CopiedAt = min(cmp.Or(r.CopiedAt, r.At), max(uint64(from), r.Parent.GetTs()))
 			return nil
 		})
-		if err != nil || s.node.Version.Active() >= version.Recorded { // An earlier release may yet promote it, and would ignore the record.
-			return err
-		}
 	}
 	s.node.Log.Warn("declaring a loss; `rangefeed status` has its id", "because", cause)
 	return s.oracle.Declare(ctx, oracle.Break{Timeline: timelines.Current(), LostFrom: from, SetBack: true, Cause: cause})
-}
-
-// restoreMoved lets the copies serve as the cluster that they came from.
-func (s *server) restoreMoved(ctx context.Context) error {
-	doubted, err := s.doubtedCopies(ctx)
-	if doubted != nil && !s.quorum.PeersSupport(version.Recorded) { // Such a peer would admit the stores without counting them.
-		if err = s.reachPresent(ctx); err == nil {
-			err = s.declareLossOfCopies(ctx, doubted, doubted.Settled(), "control was moved while one of its nodes ran an earlier release, and cannot tell whether its directories were the latest")
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return s.quorum.AcceptCopies(ctx)
 }
 
 // reachPresent is for a loss that must reach up to the present, which takes an oracle that believes the clocks.
@@ -237,6 +216,9 @@ func (s *server) acceptCopy(ctx context.Context, id uint64) error {
 	case !s.live.Up(id) || !stats.GetCopied() || !slices.ContainsFunc(stats.GetPeers(), waitsForLost):
 		return httpapi.Conflict("store %d is not a running copy that waits for a lost store; `rangefeed status` names any that is", id)
 	}
+	if err := s.awaitAnswers(ctx, record, id); err != nil {
+		return err
+	}
 	// What is settled may rest on the lost disk alone, and the third replica may be any distance behind. So the loss has no lower bound.
 	err = s.oracle.Declare(ctx, oracle.Break{
 		Timeline: timelines.Current(), OfCopy: true,
@@ -249,6 +231,22 @@ func (s *server) acceptCopy(ctx context.Context, id uint64) error {
 		return err
 	}
 	return s.roster.Update(ctx, func(r *pb.RosterRecord) error { return roster.AcceptCopy(r, id, store.Incarnation) })
+}
+
+// awaitAnswers waits until a copy has been answered by every store that it waits for and that is not lost.
+// Such a store may know that the copy is too old, and the copy then sets its data aside, whether or not it was accepted.
+func (s *server) awaitAnswers(ctx context.Context, record *pb.RosterRecord, id uint64) error {
+	silent := func(p *pb.PeerStats) bool { return p.WaitingReplicas > 0 && !roster.Find(record, p.StoreId).GetLost() }
+	for began := time.Now(); ; {
+		peers := s.live.Stats(id).GetPeers()
+		i := slices.IndexFunc(peers, silent)
+		if i < 0 {
+			return nil
+		} else if time.Since(began) > quorumWait || !sleep.For(ctx, watchInterval) {
+			return httpapi.Conflict("store %d has yet to answer the copy, so nothing was changed: start it, or mend its link to store %d, and run this again. "+
+				"If it is lost too, or if the copy then sets its data aside as too old, run `rangefeed recover ranges`", peers[i].StoreId, id)
+		}
+	}
 }
 
 func (s *server) describeRestore() adminapi.Restore {

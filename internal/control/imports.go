@@ -44,7 +44,7 @@ func (s *server) postImports(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	now, err := s.now(r.Context())
-	if err == nil && s.node.Version.Active() >= version.Recorded {
+	if err == nil {
 		file := &pb.ImportedFile{Began: uint64(now), Hashes: given.Hashes}
 		imported.Extend(file, imported.Bounds(given)...)
 		ctx, cancel := context.WithTimeout(r.Context(), quorumWait)
@@ -81,10 +81,6 @@ func (s *server) inheritImports(ctx context.Context, parent *pb.ArchiveOrigin) e
 	if passed == nil {
 		return nil
 	}
-	if s.node.Version.Active() < version.Recorded {
-		parent.Imports = nil
-		return nil
-	}
 	parent.Imports.Record = nil
 	return s.imports.Update(ctx, func(record *pb.ImportsRecord) error {
 		imported.Add(record, passed.Files...)
@@ -98,7 +94,7 @@ func (s *server) inheritImports(ctx context.Context, parent *pb.ArchiveOrigin) e
 // endInheritedImports notes whether a restore has gone beyond the imports that it was told of.
 func (s *server) endInheritedImports(ctx context.Context, r *pb.RestoreRecord) error {
 	until := r.Parent.Imports.GetUntil()
-	if until >= r.At || s.node.Version.Active() < version.Recorded {
+	if until >= r.At {
 		return nil
 	}
 	return s.imports.Update(ctx, func(record *pb.ImportsRecord) error { forgetImports(record, until); return nil })

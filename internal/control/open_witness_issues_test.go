@@ -68,11 +68,8 @@ func TestARestoreJustAfterControlHasOpenedDeclaresALoss(t *testing.T) {
 
 func TestOtherNodesLearnOfARestoreBeforeTheUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "Below cluster version 3, only the capture nodes that have stayed up know of a restore that declares no loss", "another capture node says of the lost consumer: "+uplink.ErrNoConsumer.Error()) {
-		return
-	}
 	c := controltest.New(t, controltest.Options{})
-	c.Nodes[0].Versions = version.Range{Oldest: version.First, Newest: version.Sequenced}
+	c.Nodes[0].Versions = version.Range{Oldest: version.Recorded, Newest: version.Recorded}
 	c.Nodes[0].Start()
 	witness, restore := witnessColdStart(t, c)
 	restore()

@@ -40,9 +40,6 @@ func (s backupService) BeginRestore(ctx context.Context, req *pb.RestoreRecord) 
 	if len(req.Parent.GetTimelines()) == 0 || req.At < req.Parent.Ts {
 		return nil, status.Error(codes.InvalidArgument, "a restore needs a parent with its timelines, and a timestamp at or above the backup's")
 	}
-	if req.Standby != nil && !s.mayHandOver() {
-		return nil, errUpgradeFirst
-	}
 	begun, err := s.restore.Get(ctx)
 	if err == nil && begun.Parent == nil {
 		if err = s.prepareRestore(ctx, req); err == nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/rangefeed/rangefeed/internal/sequence"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -39,8 +38,5 @@ func (s *server) mayStamp() bool { return s.cold.isOver() && s.serving() == nil 
 
 // commitProtocol returns the protocol that writers are to use.
 func (s *server) commitProtocol() sequence.Protocol {
-	if s.node.Version.Active() < version.Sequenced {
-		return sequence.TwoPhase
-	}
 	return cmp.Or(s.cfg.Commit, sequence.DefaultProtocol)
 }

@@ -11,15 +11,10 @@ import (
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // These calls keep the records of `rangefeed standby`, `promote` and `demote`. Package backup has the procedures.
-
-var errUpgradeFirst = status.Error(codes.Aborted, "some nodes may run a release that knows of no standby, so nothing was changed: run `rangefeed upgrade finalize` first")
-
-func (s *server) mayHandOver() bool { return s.node.Version.Active() >= version.Sequenced }
 
 func (s backupService) UpdateStandby(ctx context.Context, req *pb.RestoreRecord) (resp *pb.UpdateStandbyResponse, err error) {
 	if err := s.admit(req.Cluster); err != nil {
@@ -33,7 +28,7 @@ func (s backupService) UpdateStandby(ctx context.Context, req *pb.RestoreRecord)
 		if r.Standby == nil || req.Standby == nil || req.Parent.GetCluster() != r.Parent.Cluster {
 			return status.Error(codes.Aborted, "this cluster is not a standby of that one")
 		}
-		if req.Standby.Lossless && !r.Standby.Lossless && req.Parent.Carried == nil && s.node.Version.Active() >= version.Recorded {
+		if req.Standby.Lossless && !r.Standby.Lossless && req.Parent.Carried == nil {
 			return status.Error(codes.Aborted, "this command's release would forget the transactions' ids and the sinks' records: run `rangefeed promote` again, with the binary of the cluster's nodes")
 		}
 		if r.MayHaveServed() && !req.HeedsCopies { // It would take this write for proof that the standby was never promoted.
@@ -57,8 +52,6 @@ func (s backupService) UpdateStandby(ctx context.Context, req *pb.RestoreRecord)
 func (s backupService) Demote(ctx context.Context, req *pb.DemoteRequest) (*pb.Demotion, error) {
 	if req.Demotion.GetUrl() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a demotion needs a backup location")
-	} else if !s.mayHandOver() {
-		return nil, errUpgradeFirst
 	}
 	return s.changeDemotion(ctx, req.Cluster, oracle.Break{Demote: req.Demotion}, 0)
 }

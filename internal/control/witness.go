@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/timeline"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -19,7 +18,7 @@ func (s *server) hearWitness(ctx context.Context, g *pb.Greeting) error {
 			return err
 		}
 	}
-	if !g.Memory.GetSawSetBack() || s.roster.Local().SeenSetBack || s.node.Version.Active() < version.Recorded {
+	if !g.Memory.GetSawSetBack() || s.roster.Local().SeenSetBack {
 		return nil
 	}
 	return s.roster.Update(ctx, func(r *pb.RosterRecord) error { r.SeenSetBack = true; return nil })

@@ -14,7 +14,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/uplink"
-	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // A store's data says for itself which cluster and which history it comes from. The link's own
@@ -96,7 +95,7 @@ func (p *process) owner(data string) (uint64, error) {
 const lastStoreFile = "last-store"
 
 func (p *process) noteStore(cluster, store uint64) {
-	if p.node.Version.Active() < version.Recorded || p.lastStore() == store {
+	if p.lastStore() == store {
 		return
 	}
 	if err := os.WriteFile(filepath.Join(p.node.Dir, lastStoreFile), fmt.Appendln(nil, cluster, store), 0o600); err != nil {

@@ -3,16 +3,10 @@ package store
 import (
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/uplink"
-	"github.com/rangefeed/rangefeed/internal/version"
 )
 
-// sequenceForever keeps a session with the oracle open, once the cluster's version has sequenced commits.
+// sequenceForever keeps a session with the oracle open.
 func (s *store) sequenceForever() {
-	for s.node.Version.Active() < version.Sequenced {
-		if !s.pause(reportInterval) {
-			return
-		}
-	}
 	for s.ctx.Err() == nil {
 		for session := s.link.OpenSession(s.ctx, true, nil); session != nil; {
 			session = s.runSession(session)

@@ -9,7 +9,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/transport"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -76,11 +75,7 @@ func (s *store) receiveSnapshot(ctx context.Context, first *pb.SnapshotChunk, st
 	err = transport.ReceiveSnapshot(first, stream, s.arrivalPace, incoming)
 	if errors.Is(err, engine.ErrNoRoom) {
 		cure := "if that lasts, free some space or add stores"
-		switch {
-		case !fitsInPlace || image.Bytes <= max(space.For(need)/4, space.Reserve/pieceShare):
-		case s.node.Version.Active() < version.Recorded:
-			cure = "if that lasts, finalize the upgrade, or cut that range with `rangefeed range split`"
-		default:
+		if fitsInPlace && image.Bytes > max(space.For(need)/4, space.Reserve/pieceShare) {
 			cure = "control is asked to split that range"
 			s.unwieldy.set(image.Range)
 			s.reportSoon()

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/uplink"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -68,12 +66,7 @@ func survivorLabel(l timeline.Lineage) string {
 // labelSurvivalForever needs no sync: data without the label is only kept for longer.
 func (s *store) labelSurvivalForever() {
 	var written string
-	noteStore := sync.OnceFunc(func() { s.noteStore(s.link.ClusterID(), s.id) }) // It may have joined at an earlier cluster version.
 	s.link.Watch(s.ctx, func(view *uplink.View) {
-		if s.node.Version.Active() < version.Recorded {
-			return
-		}
-		noteStore()
 		label := survivorLabel(view.Lineage)
 		if label != written && !view.NeverReturns(s.id) && os.WriteFile(filepath.Join(s.dataDir(), label), nil, 0o600) == nil {
 			written = label

@@ -139,3 +139,32 @@ func TestAFeedThatIsResumedAmidAnOutageKeepsItsEvidenceFromTheSettledTimestamp(t
 		t.Errorf("the evidence is %+v: %v", p.Older, errors.Join(err, shortened))
 	}
 }
+
+// Second 100 was settled, but only the commits up to second 50 rest on writes that control had counted.
+func TestAfterAnAcceptedCopyNoPositionRestsOnUncountedWrites(t *testing.T) {
+	at := func(seconds int) timestamp.TS { return timestamp.TS(0).Add(time.Duration(seconds) * time.Second) }
+	before := Chain{}.Begin(1, at(1)).Raise(at(100), at(160))
+	after := before.Begin(2, at(160)).UnsettleAbove(at(50))
+	loss := &pb.Loss{Id: LossID(2), Until: uint64(at(160)), OfCopy: true}
+	if after.Settled() != at(100) || before.Settled() != at(100) {
+		t.Errorf("the chain that was settled up to %s now is up to %s", before.Settled(), after.Settled())
+	}
+	for name, c := range map[string]struct {
+		heard            Chain
+		from, ts         int
+		refused, counted bool
+	}{
+		"a counted position":               {before, 45, 50, false, false},
+		"one whose evidence goes so far":   {before, 49, 53, false, true},
+		"a settled one":                    {before, 70, 75, true, false},
+		"an unsettled one":                 {before, 100, 150, true, false},
+		"one that was read after the loss": {after, 70, 75, false, true},
+	} {
+		p := c.heard.At(clusterID, at(c.ts))
+		p.Keys, p.Settled, p.Older, p.Newer = allKeys, min(p.Settled, at(c.from)), Window{From: at(c.from)}, Window{From: p.TS}
+		window, err := Cluster{ID: clusterID, Timelines: after, Lineage: Lineage{}.Lose(loss, 0), Now: at(300)}.Judge(p)
+		if errors.As(err, new(*UncheckedError)) != c.refused || !c.refused && err != nil || (window != nil) != c.counted {
+			t.Errorf("%s: the verdict is %v, and the stores are to count %v", name, err, window)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package timeline
 
 import (
 	"slices"
-	"time"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -47,7 +46,7 @@ func (l Lineage) SinksUnknown() timestamp.TS {
 	ts := timestamp.TS(l.GetSinksUnknownUntil())
 	for _, a := range slices.Backward(l.GetAncestors()) {
 		if ts == 0 && a.BackupTs == 0 {
-			ts = ts.Add(time.Duration(a.NextTimeline>>32) * time.Second)
+			ts = secondOf(a.NextTimeline)
 		}
 	}
 	return ts

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -35,12 +34,29 @@ func TestAClusterThatAnEarlierReleaseRestoredKnowsThatItLacksTheSinksRecord(t *t
 }
 
 func TestAClusterThatAnEarlierReleaseRestoredKnowsThatItLacksTheIDs(t *testing.T) {
-	if knownbug.Expected(t, "A cluster that `d2c6d7c4` restored or promoted applies a repeated request again, even once it is upgraded", "it claims to have every id") {
-		return
-	}
-	restored := timestamp.TS(0).Add(time.Hour)
+	restored := timestamp.TS(0).Add(time.Hour + time.Second/2)
+	backup, soon := restored.Add(-time.Minute), restored.Add(time.Minute)
 	earlier := Lineage{}.Descend(&pb.Ancestor{ClusterId: 1, NextTimeline: Chain{}.NextID(restored, 7)}, 2)
-	if earlier.LostIDs(restored.Add(-time.Minute), restored.Add(time.Minute)) == nil {
-		t.Error("a minute after the restore, it claims to have every id")
+	heirOf := func(parent Lineage) Lineage {
+		return Lineage{}.Inherit(parent.Heritage(0, timestamp.Max)).Descend(&pb.Ancestor{ClusterId: 2, BackupTs: uint64(soon)}, 3).
+			Forget(&pb.Forgotten{OutcomesUntil: uint64(soon), RetentionMs: time.Hour.Milliseconds()}, soon)
+	}
+	for name, c := range map[string]struct {
+		lineage      Lineage
+		horizon, now timestamp.TS
+		lacks        bool
+	}{
+		"soon after the restore":         {earlier, backup, soon, true},
+		"once the horizon has passed it": {earlier, soon, soon, false},
+		"once they are given up":         {earlier.GiveUpIDs(), backup, soon, false},
+		"after a switchover":             {heirOf(earlier), soon, soon, true},
+		"long after a switchover":        {heirOf(earlier), soon, soon.Add(time.Hour), false},
+		"given up before a switchover":   {heirOf(earlier.GiveUpIDs()), soon, soon, false},
+		"on copied directories":          {Lineage{}.Descend(&pb.Ancestor{Copied: true, NextTimeline: earlier.Parent().NextTimeline}, 2), backup, soon, false},
+	} {
+		lost := c.lineage.LostIDs(c.horizon, c.now)
+		if (lost != nil) != c.lacks || c.lacks && (timestamp.TS(lost.Until) < restored || c.lineage.HasChangesOf(lost) || c.lineage.OutcomesUnknown() < restored) {
+			t.Errorf("%s, it lacks the ids of %v", name, lost)
+		}
 	}
 }

@@ -83,6 +83,8 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 	switch settled, ended := timestamp.TS(chain[i].Settled), timestamp.TS(chain[i+1].Began); {
 	case p.TS <= settled:
 		return nil, nil
+	case p.Settled > settled && c.acceptedCopySince(p.TS):
+		return nil, &UncheckedError{"a store's copy has been accepted, and it may lack commits up to the position that only its original and the lost store had", c.Horizon}
 	case p.Settled > settled || p.Mark > ended || p.TS > c.Now:
 		// Control once recorded more than it has now.
 		return nil, setBack("its disks are from about %s, and the position is from %s", clock(ended.Add(-time.Second)), clock(p.TS))
@@ -100,6 +102,10 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 		return &p.Newer, nil // The shorter one covers every change above settled.
 	}
 	return &p.Older, nil
+}
+
+func (c Cluster) acceptedCopySince(ts timestamp.TS) bool {
+	return slices.ContainsFunc(c.Lineage.GetLosses(), func(loss *pb.Loss) bool { return loss.OfCopy && uint64(ts) < loss.Until })
 }
 
 // copyMayLackBelow reports whether a store's copy that was accepted after p may lack changes from before p's evidence begins.

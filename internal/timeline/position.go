@@ -28,10 +28,10 @@ type Position struct {
 	// Permit is zero unless the position was handed to a consumer with a certificate.
 	Permit Permit
 
-	// Partial says that the position was handed out amid a rolling snapshot, whose reader may still lack rows. It needs cluster version 3.
+	// Partial says that the position was handed out amid a rolling snapshot, whose reader may still lack rows.
 	Partial bool
 	// Loaded, unless it is 0, says that the reader has had every row of the snapshot that gave its name this mark.
-	// It is left out once TS has passed it, and needs cluster version 3.
+	// It is left out once TS has passed it.
 	Loaded timestamp.TS
 }
 

@@ -29,7 +29,7 @@ func TestAChainLacksOnlyAHistoryThatMayHaveCommitted(t *testing.T) {
 	} {
 		l := &Link{cache: true, log: slog.New(slog.DiscardHandler), view: &View{}, changed: make(chan struct{})}
 		var err error
-		if l.memory, err = openMemory("", nil, l.log); err != nil {
+		if l.memory, err = openMemory("", l.log); err != nil {
 			t.Fatal(err)
 		}
 		l.absorb(nil, &pb.Notice{ClusterId: 1, Timelines: c.other, Open: c.open})

@@ -3,12 +3,16 @@ package version
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Header carries a Handshake in each gRPC call and HTTP upgrade between nodes.
 const Header = "rangefeed-caller-version"
 
 const handshakeFormat = "%d/%d-%d"
+
+// StopAll is the way forward for a cluster whose version is older than this binary supports.
+const StopAll = "A cluster that old cannot be upgraded one node at a time: stop all nodes, and start them with the new binary"
 
 // ErrBehind refuses a caller that already uses a version which this node supports but has yet to sync. The caller should try again.
 var ErrBehind = errors.New("this node has yet to hear of that version from control, or the caller's directory is from a later state of the cluster")
@@ -68,6 +72,18 @@ func (h Handshake) Accept(header string) error {
 func (r Range) Admit(node string, v Cluster) error {
 	if r.Has(v) {
 		return nil
+	} else if v < r.Oldest {
+		return fmt.Errorf("the cluster has version %d, but %s supports only %s. %s", v, node, r, StopAll)
 	}
 	return fmt.Errorf("the cluster has version %d, but %s supports only %s: run a release that supports version %d on it", v, node, r, v)
+}
+
+// Explain adds the way forward to a refusal of this node, which supports r, by one of an earlier release that is in too old a version.
+func (r Range) Explain(refusal string) string {
+	for v := First; v < r.Oldest; v++ {
+		if strings.HasSuffix(refusal, fmt.Sprintf("supports only %s: run a release that supports version %d on it", r, v)) {
+			return refusal + ". " + StopAll
+		}
+	}
+	return refusal
 }

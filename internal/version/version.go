@@ -1,14 +1,15 @@
 // Package version says which formats the nodes of a cluster use, on the network and on disk.
 //
 // One number, the cluster version, stands for all of those formats. Control keeps the active version.
-// A binary supports every version that the release before it did, so the nodes of two successive releases can
+// A binary supports the newest version of the release before it too, so the nodes of two successive releases can
 // work together. Consumers and writers take no part in this: their protocols only gain fields.
 //
 // # Invariants
 //
 //   - A node has synced a version to its directory before it writes or accepts anything of that version.
 //   - A directory's version never falls, and a binary refuses a directory that is newer than it supports.
-//   - A binary opens the directories of every older version.
+//   - A binary opens the directories of every older version. If it does not support that, the cluster must have been
+//     stopped, and goes on in the oldest version that the binary does support.
 //   - A call or a connection uses, in both directions, the version that its caller had when it began.
 //
 // # Changing a format
@@ -55,7 +56,7 @@ func Supported() Range {
 	if poseAs == "previous" {
 		newest--
 	}
-	return Range{First, newest}
+	return Range{Recorded, newest}
 }
 
 // poseAs is set by the linker, only for tests of upgrades. They need a build that stands for the previous release.

@@ -13,9 +13,18 @@ A feed that begins afresh looks back only ten seconds. If its evidence does not 
 **A wrong turn.** That rule at first refused sound readers of other keys too, which a tester showed. One that was resumed amid the outage had its evidence cut to ten seconds, and now keeps all that is unsettled.
 And a position in the timeline in which the copy is accepted needs no such evidence, since the copy's ranges have never served in it.
 
-**Left.** At first control awaited a dead peer too. A tester saw what that does beside a full store, which stays behind until garbage is collected: collection and backups need the settled timestamp, so they would wait for good.
-So a dead peer is not awaited, and its uncounted writes can still be settled and then lost. `TestAnAcceptedCopyOfAStoreThatDiedFirstLosesNoSettledCommitInSilence` excuses that.
-Leaders could relay the counts that they have heard, and control could then refuse such a copy. That has not been built.
+**A peer that has died.** At first control awaited a dead peer too. A tester saw what that does beside a full store, which stays behind until garbage is collected: collection and backups need the settled timestamp, so they would wait for good.
+So a dead peer is not awaited, and its uncounted writes can be settled and then lost.
+
+The oracle's record therefore has a second timestamp, `counted`. It follows the settled one, but stands still while a leader needs a peer that it does not hear, until every range has been resolved beyond the last such report.
+It also stands still while any store runs a build that names no needed peers, and under a control node that does not know it. So it is a fact on record, and no absence is taken for proof.
+`accept-copy` lowers the ended timelines' settled timestamps to it. A position beyond is then checked by its evidence if that reaches so far, and is refused if not. `TestAnAcceptedCopyOfAStoreThatDiedFirstLosesNoSettledCommitInSilence` shows it.
+
+We first put the uncounted period into the loss, and refused the positions of earlier timelines in it. A unit test showed the mistake: a position names the timeline in which its timestamp fell, so a reader that replayed that period after the loss was refused too.
+Leaders could instead relay the counts that they have heard, and control could then refuse the copy. That would leave only `recover ranges`, which checks no position at all.
+
+The command could also declare its loss while the range's third store had yet to hear the copy. If that store then knew of later writes, the copy set its data aside, and the range stayed down.
+The command now waits for that store's answer, and its refusal names `recover ranges`. `TestACopyIsNotAcceptedBeforeTheThirdStoreHasAnsweredIt` follows that advice.
 
 **Other options.**
 

@@ -15,15 +15,18 @@ We first doubted only ids that were older than `--gc-ttl`. The test showed that 
 **What the fix broke.** A tester of the fix found two second commits that prove no expiry.
 
 - Go's `Once` kept the lock of an id that a recovery had put in doubt. If the transaction committed, a once restored cluster then confirmed the request, even with its write gone. `Once` now drops that lock too, and `Commit` refuses the writes as for any repeat. `TestAnIDStaysInDoubtThoughATransactionThatAskedForItCommits` shows it.
-- A repeat that a client of `d2c6d7c4` has committed gave an upgraded client its timestamp. So a client now asks for the first commit, and for the last only if the record of a request's content proves a later use. `TestAnIDThatAnEarlierClientRepeatedKeepsItsTimestampAfterARestore` shows it.
+- A repeat that a client of `d2c6d7c4` has committed gave an upgraded client its timestamp. So a client now asks for the first commit, and for the last only if the record of a request's content proves a later use.
 
 That left a use without content, which had no such record, so its repeat was told of the expired use. `Once` now records it as a request of unknown content, which matches any other.
 One more key would have done, but each repeat would then have had to ask for two.
 
-**Left.** A new use by the library of `d2c6d7c4` looks just like its repeat, so a later repeat is still told of the expired use. The log could tell the two apart, at the price of a seek into old tables for every id. We did not build that.
-A tester showed two more symptoms. `OnceFor` compares with the expired use, and so can refuse a request that has been applied. And if that library repeats a new use, we take its repeat for a use without content, which confirms any request.
-Taking the timestamp from the record of the content would cure the second in the restored cluster, but not in one that is restored from its backups, which keep only a key's last commit. We have not tried it.
+**Earlier libraries.** A new use by the library of `d2c6d7c4` looks just like its repeat, and so does a use without content by that of `c8955f36`: each commits the key alone.
+We first answered with the expired use, or took a repeat for a use without content, which confirms any request. The client now answers only if the key's last commit is the one that recorded a request, or is its only commit.
+Otherwise it returns an ambiguous `ForgottenError`. A restored cluster's backup keeps only the last commit of a key, so after a second restore "its only commit" proves nothing, and the stores say so to a third kind of probe.
 
-**Cost.** One more call to a store for each repeat, and another for a 422 or a repeated 409. A `Once` without content locks three keys, as `OnceFor` does, where it locked one. So at the default limit, one range takes a batch of 8,192 requests of one write each, and no longer 16,384. A tester of the fix showed that, and the changelog has the step. While ids are lost, some of those become 504.
+That refuses some requests which used to get the right answer: a mere repeat by the old library, after a restore, and any key without a record after two restores.
+Each segment of the log could record the horizon, which would show that a first use had not expired. That needs four new fields, helps no log that exists, and serves only writers that mix two libraries, so we did not build it.
 
-**Tests.** `TestAnIDThatWasUsedAgainAfterItExpiredStandsForItsLastRequest` and `TestOnlyAnInheritedCommitOfAnIDGivesWayToTheNext`.
+**Cost.** Two more calls to a store for each repeat, and another for a 422 or a repeated 409. A `Once` without content locks three keys, as `OnceFor` does, where it locked one. So at the default limit, one range takes a batch of 8,192 requests of one write each, and no longer 16,384. A tester of the fix showed that, and the changelog has the step. While ids are lost, some of those become 504.
+
+**Tests.** `TestAnIDThatWasUsedAgainAfterItExpiredStandsForItsLastRequest`, `TestAnIDThatAnEarlierClientRepeatedIsInDoubtOnlyAfterARestore` and `TestOnlyAnInheritedCommitOfAnIDGivesWayToTheNext`.

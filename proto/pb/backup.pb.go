@@ -936,7 +936,7 @@ type SurveyResponse struct {
 	// At least as late as the origin's timelines.
 	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Horizon uint64   `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	// Every node can pass on, and take over, an ArchiveCarried.
+	// The cluster has version 3 or later, so every node can pass on, and take over, an ArchiveCarried.
 	Carries       bool `protobuf:"varint,20,opt,name=carries,proto3" json:"carries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

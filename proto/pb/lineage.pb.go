@@ -150,7 +150,9 @@ type Forgotten struct {
 	// A commit up to this timestamp may have kept its id, and lost its writes.
 	WritesUntil uint64 `protobuf:"varint,3,opt,name=writes_until,json=writesUntil,proto3" json:"writes_until,omitempty"`
 	// For how long after its commit an id is owed.
-	RetentionMs   int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	RetentionMs int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The ids that an ancestor without a backup_ts has failed to pass on are no longer owed, up to this timestamp.
+	GivenUpUntil  uint64 `protobuf:"varint,5,opt,name=given_up_until,json=givenUpUntil,proto3" json:"given_up_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *Forgotten) GetWritesUntil() uint64 {
 func (x *Forgotten) GetRetentionMs() int64 {
 	if x != nil {
 		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *Forgotten) GetGivenUpUntil() uint64 {
+	if x != nil {
+		return x.GivenUpUntil
 	}
 	return 0
 }
@@ -516,12 +525,13 @@ const file_lineage_proto_rawDesc = "" +
 	"\x13sinks_unknown_until\x18\x14 \x01(\x04R\x11sinksUnknownUntil\x125\n" +
 	"\tforgotten\x18\x1e \x01(\v2\x17.rangefeed.v1.ForgottenR\tforgotten\x12\x1d\n" +
 	"\n" +
-	"fill_until\x18\x1f \x01(\x04R\tfillUntil\"\xa0\x01\n" +
+	"fill_until\x18\x1f \x01(\x04R\tfillUntil\"\xc6\x01\n" +
 	"\tForgotten\x12%\n" +
 	"\x0eoutcomes_until\x18\x01 \x01(\x04R\routcomesUntil\x12&\n" +
 	"\x03ids\x18\x02 \x01(\v2\x14.rangefeed.v1.PeriodR\x03ids\x12!\n" +
 	"\fwrites_until\x18\x03 \x01(\x04R\vwritesUntil\x12!\n" +
-	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\"2\n" +
+	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\x12$\n" +
+	"\x0egiven_up_until\x18\x05 \x01(\x04R\fgivenUpUntil\"2\n" +
 	"\x06Period\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\"i\n" +

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -14,7 +12,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -28,9 +25,6 @@ func (s service) ReadIDs(p *pb.Period, stream grpc.ServerStreamingServer[pb.Feed
 	case <-s.cfg.Started:
 	default:
 		return grpcError(httpapi.Unavailable("this capture node is not serving yet"))
-	}
-	if s.node.Version.Active() < version.Recorded {
-		return status.Error(codes.Unimplemented, "the stores give their ids once `rangefeed upgrade finalize` has been run")
 	}
 	if !s.idReads.TryAcquire(1) {
 		return grpcError(httpapi.Unavailable("this capture node reads ids for too many callers"))

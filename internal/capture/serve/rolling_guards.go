@@ -10,7 +10,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -44,7 +43,7 @@ func (s *Server) checkSweepable(r *request) error {
 // partialHistory marks a history that the reader gets before its last row. A sink copies the changes apart from the rows, and so must resume from one.
 func (s *rolling) partialHistory(history string) string {
 	p, err := timeline.Parse(history)
-	if err != nil || s.req.sink || s.node.Version.Active() < version.Recorded {
+	if err != nil || s.req.sink {
 		return history
 	}
 	p.Partial = true
@@ -74,7 +73,7 @@ func (r *request) snapshotMark(hold *pb.Hold, now timestamp.TS) timestamp.TS {
 
 // withLoaded returns a checkpoint's history, with the proof that lets its acknowledgement clear the name's mark although it is not above that.
 func (f *feed) withLoaded(c *client.Checkpoint) string {
-	if c.Partial || c.TS > f.req.loaded || f.req.earlierClient || f.node.Version.Active() < version.Recorded {
+	if c.Partial || c.TS > f.req.loaded || f.req.earlierClient {
 		return c.History
 	}
 	p, err := timeline.Parse(c.History)

@@ -66,7 +66,8 @@ func quorumHeard(t *testing.T, ofLeader, ofFollower *pb.PeerStats) bool {
 			t.Fatal(err)
 		}
 	}
-	return !s.QuorumsHeard().Before(began)
+	heard, _ := s.QuorumsHeard()
+	return !heard.Before(began)
 }
 
 func TestNoQuorumIsHeardWithoutAVoterThatItsLeaderNeeds(t *testing.T) {

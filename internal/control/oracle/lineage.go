@@ -120,7 +120,10 @@ func (o *Oracle) Declare(ctx context.Context, b Break) error {
 		if lineage = lineage.Forget(o.forgottenBy(b, end), end); b.GiveUpIDs {
 			lineage = lineage.GiveUpIDs()
 		}
-		r.Timelines, r.Lineage = timelines.Trim(horizon).Begin(next, end).From(end+1), lineage.Lineage
+		if timelines = timelines.Trim(horizon).Begin(next, end).From(end + 1); b.OfCopy {
+			timelines = timelines.UnsettleAbove(timestamp.TS(max(r.Counted, r.Founded)))
+		}
+		r.Timelines, r.Lineage = timelines, lineage.Lineage
 		return nil
 	})
 	for now := timestamp.TS(0); err == nil && now <= end; {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
-	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // A majority of copied directories may be an old backup, and the original may have gone on since.
@@ -119,14 +118,6 @@ func (q *Quorum) AcceptCopies(ctx context.Context) error {
 		err = ctx.Err()
 	}
 	return err
-}
-
-// PeersSupport reports whether every peer that has been heard runs a build that knows v.
-func (q *Quorum) PeersSupport(v version.Cluster) bool {
-	return !slices.ContainsFunc(q.others(), func(peer string) bool {
-		h := q.hearing(peer)
-		return !h.at.IsZero() && h.Version.Supports.Newest < v
-	})
 }
 
 // NewClusterID draws the id of a cluster that has been restored from copies.

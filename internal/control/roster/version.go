@@ -28,12 +28,20 @@ func RaiseVersion(r *pb.RosterRecord, v version.Cluster) error {
 	if uint32(v) < r.ClusterVersion {
 		return fmt.Errorf("the cluster already has version %d, and only a restore can take it back", r.ClusterVersion)
 	}
+	if err := CheckBuilds(r, v); err != nil {
+		return err
+	}
+	r.ClusterVersion = uint32(v)
+	return nil
+}
+
+// CheckBuilds returns an error unless every store that may return last joined with a binary that supports v.
+func CheckBuilds(r *pb.RosterRecord, v version.Cluster) error {
 	for _, e := range r.Stores {
 		if err := e.Info.Build.CheckUpgrade(fmt.Sprintf("store %d at %s", e.Info.Id, e.Info.Address), v); err != nil && !e.Info.Lost {
 			return fmt.Errorf("%w, or if it will not return, run `rangefeed store remove %d` once its replicas have been replaced", err, e.Info.Id)
 		}
 	}
-	r.ClusterVersion = uint32(v)
 	return nil
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
@@ -67,7 +66,10 @@ func acceptCopyBesideALaggingStore(t *testing.T, diesFirst bool) {
 	s.putOn("invoice/1", lost, copied, lagging)
 	id, open := fmt.Sprint(s.storeID(copied)), s.feed("prefix=invoice/")
 	kept := s.commit("invoice/1", "a")
-	open.past(kept[0].TS)
+	_, sound := open.upTo(func(e event) bool { return e.Type == "checkpoint" && e.TS >= kept[0].TS })
+	open.upTo(func(e event) bool {
+		return e.Type == "checkpoint" && ts(must(timeline.Parse(e.History)).Settled) >= sound.TS
+	})
 
 	hear := rig.Apply(fault.Rule{From: []string{copied.Name}, To: []string{s.Controls[0].Name, lagging.Name}, Cut: true, Reset: true})
 	widen := rig.Apply(fault.Rule{From: []string{lost.Name}, To: []string{lagging.Name}, BytesPerSec: 100_000, Reset: true})
@@ -80,9 +82,7 @@ func acceptCopyBesideALaggingStore(t *testing.T, diesFirst bool) {
 		s.commit(fmt.Sprint("load/", i), string(filler))
 	}
 	commit := s.commit("invoice/1", "b")[0].TS
-	issue := ""
 	if diesFirst {
-		issue = "After `store accept-copy`, accepting the loss can accept a position whose changes are gone"
 		copied.Kill()
 	}
 	_, beyond := open.upTo(func(e event) bool { // The commit may be settled only once the third store has it.
@@ -101,10 +101,13 @@ func acceptCopyBesideALaggingStore(t *testing.T, diesFirst bool) {
 		t.Errorf("the commit at %d is gone, and the declared losses are %+v", commit, losses)
 	} else if beyond.Type == "checkpoint" && beyond.TS >= commit {
 		if status, body := s.resume(beyond, "prefix=invoice/&"+s.acceptingLosses()); status == 200 {
-			knownbug.Excuse(t, issue, "a position beyond the lost commit is accepted")
+			t.Error("a position beyond the lost commit is accepted")
 		} else if status != 409 && status != 410 {
 			t.Errorf("a position beyond the lost commit got %d %s", status, body)
 		}
+	}
+	if status, body := s.resume(sound, "prefix=invoice/&"+s.acceptingLosses()); status != 200 {
+		t.Errorf("a position from before the trouble got %d %s", status, body)
 	}
 	s.feed("prefix=invoice/&from=%d&until=%d&%s", kept[0].TS-1, commit, s.acceptingLosses()).ends(commit, kept)
 }
@@ -142,4 +145,50 @@ func TestAnAcceptedCopyConfirmsNoRequestAndNoPositionThatItHasLost(t *testing.T)
 	if status != 504 {
 		t.Errorf("a request whose write is gone got %d", status)
 	}
+}
+
+// Only the third store has heard the count that shows the copy to be old, and the two are out of touch.
+func TestACopyIsNotAcceptedBeforeTheThirdStoreHasAnsweredIt(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	lost, copied, third := s.Stores[0], s.Stores[1], s.Stores[2]
+	s.putOn("invoice/1", lost, copied, third)
+	id, lostID := s.storeID(copied), s.storeID(lost)
+	s.commit("invoice/1", "a")
+
+	hear := rig.Apply(fault.Rule{From: []string{copied.Name, third.Name}, To: []string{s.Controls[0].Name}, Cut: true, Reset: true})
+	copied.Pause()
+	putBack := s.copyFiles(copied)
+	s.commit("invoice/1", "b") // So the third store has it.
+	copied.Resume()
+	time.Sleep(2 * time.Second) // Without this the third store may take the copy, which the test allows too.
+	part := rig.Apply(fault.Rule{From: []string{copied.Name}, To: []string{third.Name}, Cut: true, Reset: true})
+	each([]*cluster.Node{lost, copied}, (*cluster.Node).Kill)
+	hear()
+	s.must(errors.Join(os.RemoveAll(lost.Dir), putBack(copied), s.Start()))
+
+	retired := func() bool { return strings.Contains(copied.LogTail(), "set this store's data aside") }
+	accept := func() (string, error) {
+		said, err := s.command("store", "accept-copy", fmt.Sprint(id)).CombinedOutput()
+		return string(said), err
+	}
+	s.eventually("the copy is refused", func() bool {
+		said, err := accept()
+		if err == nil {
+			t.Fatalf("it was accepted: %s", said)
+		}
+		return retired() || strings.Contains(said, "has yet to answer the copy")
+	})
+	if losses := s.fullStatus().Losses; len(losses) > 0 {
+		t.Fatalf("the refusal has declared %v", losses)
+	}
+	part()
+	s.eventually("a command of the advice is taken", func() bool {
+		if retired() {
+			return s.command("recover", "ranges", "--lost", fmt.Sprintf("%d,%d", lostID, id), "--confirm").Run() == nil
+		}
+		_, err := accept()
+		return err == nil
+	})
+	s.holds("invoice/1", "b")
+	s.commit("invoice/1", "c")
 }

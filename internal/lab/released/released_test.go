@@ -20,6 +20,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/version"
 )
@@ -47,6 +48,9 @@ func unpack(t *testing.T, archive string) string {
 		}
 		if check(t, err); file.Typeflag == tar.TypeDir {
 			check(t, dir.Mkdir(file.Name, 0o700))
+			continue
+		}
+		if filepath.Base(file.Name) == node.BirthFile { // It would show that the directory is a copy.
 			continue
 		}
 		data, err := io.ReadAll(files)

@@ -2,22 +2,17 @@ package replica
 
 import (
 	"github.com/rangefeed/rangefeed/internal/store/clock"
-	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // base is the little that every part shares: the settings, the time, the counters and the way out.
 type base struct {
-	env     Env
-	limits  Limits
-	clock   clock.Clock
-	counts  Counts
-	version func() version.Cluster
+	env    Env
+	limits Limits
+	clock  clock.Clock
+	counts Counts
 	// ended says that the store's disk is an old one, so it must say and sync nothing more.
 	ended bool
 }
-
-// speaks reports whether the formats of a cluster version may be sent.
-func (b *base) speaks(v version.Cluster) bool { return b.version == nil || b.version() >= v }
 
 // must ends the process if the engine, or an entry in it, cannot be read.
 func (b *base) must(err error) {

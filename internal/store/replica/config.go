@@ -10,7 +10,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -109,8 +108,6 @@ type Config struct {
 	Env      Env
 	Observer Observer
 	Limits   Limits
-	// ActiveVersion returns the cluster version. If it is nil, that is the latest.
-	ActiveVersion func() version.Cluster
 	// RecordStarts asks control to record incarnations, by store, and at last calls Host.StartsRecorded. It is
 	// bound by the rules of an Env. If it is nil, every start counts as recorded.
 	RecordStarts func(map[uint64]uint64)

@@ -13,7 +13,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -98,9 +97,6 @@ func (st *storage) announceRoom() {
 		st.room.wanted = 0
 	} else if st.spent() {
 		level = engine.Spent
-	}
-	if !st.speaks(version.Recorded) {
-		level = min(level, engine.Full)
 	}
 	st.peers.Self.Fullness = fullnessOf(level)
 }
@@ -197,7 +193,7 @@ func (rep *replication) stuck(r *replica, id uint64) bool {
 // roomHint returns the hint for an append.
 func (rep *replication) roomHint(r *replica, m *peers.Message) uint64 {
 	switch full := rep.peers.Full(m.To); {
-	case r.group.steady && !full, !rep.speaks(version.Recorded):
+	case r.group.steady && !full:
 		return 0
 	case rep.doesWithout(r, m.To):
 		return optionalHint
@@ -210,8 +206,6 @@ func (rep *replication) roomHint(r *replica, m *peers.Message) uint64 {
 // snapshotNeed is roomHint for a snapshot.
 func (rep *replication) snapshotNeed(r *replica, to uint64) pb.SnapshotHeader_Need {
 	switch {
-	case !rep.speaks(version.Recorded):
-		return pb.SnapshotHeader_NEED_UNSPECIFIED
 	case !rep.doesWithout(r, to):
 		return pb.SnapshotHeader_NEED_QUORUM
 	case r.progress(to).State == tracker.StateSnapshot:
@@ -228,7 +222,7 @@ func (rep *replication) withholds(r *replica, id uint64) bool {
 // withholdsAny reports whether a follower is not sent one of some entries. A leader that is short of room
 // itself takes no more values beside a full follower, and so lets it have those that were under way.
 func (rep *replication) withholdsAny(r *replica, id uint64, entries []*raftpb.Entry) bool {
-	if r.leader == nil || !rep.peers.Full(id) || !rep.speaks(version.Recorded) {
+	if r.leader == nil || !rep.peers.Full(id) {
 		return false
 	} else if rep.withholds(r, id) {
 		return slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return len(e.Data) > 0 })

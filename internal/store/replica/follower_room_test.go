@@ -7,8 +7,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
-	"github.com/rangefeed/rangefeed/internal/store/peers"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -74,63 +72,26 @@ func TestARangeThatNeedsASpentFollowerCanStillEndItsLocks(t *testing.T) {
 	second.commit("second", c.now())
 }
 
-// stayAt keeps the running hosts at an earlier cluster version.
-func (c *rig) stayAt(v version.Cluster) {
-	for _, n := range c.running() {
-		n.host.version = func() version.Cluster { return v }
-	}
-}
-
 func TestAFollowerWithoutRoomTakesASnapshotWheneverItsRangeHasShrunk(t *testing.T) {
 	t.Parallel()
-	for _, v := range []version.Cluster{version.Sequenced, version.Recorded} {
-		c := newRig(t, 3)
-		c.stayAt(v)
-		c.lead("k", 1)
-		for i := range 200 {
-			c.put(fmt.Sprint("k", i))
-		}
-		follower := c.nodes[2]
-		follower.leave(engine.Spent, 100_000)
-		for n := range uint64(2) {
-			c.put("k")
-			if c.run(3 * offerInterval); follower.host.Stats().SnapshotsInstalled != n || len(follower.versions("k")) != int(n) {
-				t.Fatalf("at version %d it has taken a new value", v)
-			}
-			for i := range uint64(3) {
-				c.delete(fmt.Sprint("k", 3*n+i))
-			}
-			c.nodes[1].collect(c.now())
-			c.until("it takes one", func() bool { return follower.host.Stats().SnapshotsInstalled > n })
-		}
-	}
-}
-
-func TestALeaderSaysHowBadlyItNeedsAFollowerOnlyFromVersion3(t *testing.T) {
-	t.Parallel()
 	c := newRig(t, 3)
 	c.lead("k", 1)
-	c.nodes[2].leave(engine.Full, 900_000)
-	rep, r, to := c.nodes[1].host.replication, c.nodes[1].replica("k"), c.nodes[2].replica("k").id
-	for _, v := range []version.Cluster{version.Sequenced, version.Recorded} {
-		c.stayAt(v)
-		hint, need := rep.roomHint(r, &peers.Message{To: to}), rep.snapshotNeed(r, to)
-		if says := v == version.Recorded; (hint != 0) != says || (need != 0) != says {
-			t.Errorf("at version %d it sends the hint %d, and %v", v, hint, need)
-		}
+	for i := range 200 {
+		c.put(fmt.Sprint("k", i))
 	}
-}
-
-// Such a leader may be of a release that offers no snapshots.
-func TestASpentFollowerTakesTheDeletesOfALeaderThatGivesNoHint(t *testing.T) {
-	t.Parallel()
-	c := newRig(t, 3)
-	c.stayAt(version.Sequenced)
-	c.lead("k", 1)
-	c.put("k")
-	c.nodes[2].leave(engine.Spent, 220_000)
-	c.delete("k")
-	c.until("it has the delete", func() bool { return len(c.nodes[2].versions("k")) == 2 })
+	follower := c.nodes[2]
+	follower.leave(engine.Spent, 100_000)
+	for n := range uint64(2) {
+		c.put("k")
+		if c.run(3 * offerInterval); follower.host.Stats().SnapshotsInstalled != n || len(follower.versions("k")) != int(n) {
+			t.Fatal("it has taken a new value")
+		}
+		for i := range uint64(3) {
+			c.delete(fmt.Sprint("k", 3*n+i))
+		}
+		c.nodes[1].collect(c.now())
+		c.until("it takes one", func() bool { return follower.host.Stats().SnapshotsInstalled > n })
+	}
 }
 
 func TestAFollowerTakesNoPartOfABacklogThatItCannotFinish(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/txn"
-	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 func byName(command txn.Command) txn.Command {
@@ -120,16 +119,5 @@ func TestACommitThatIsRefusedForItsNameCanNoLongerHappen(t *testing.T) {
 				t.Errorf("%s, the first try committed after the second was refused", name)
 			}
 		}
-	}
-}
-
-func TestNoStoreIsAskedWhoHoldsAPrimaryBeforeAllCanAnswer(t *testing.T) {
-	t.Parallel()
-	c := newRig(t, 3)
-	c.split("m")
-	c.nodes[1].host.version = func() version.Cluster { return version.Recorded - 1 }
-	tx, _ := c.certified("a")
-	if reply := c.call(byName(tx.prewrite("z"))); !granted(reply) {
-		t.Errorf("it got %v", reply)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/rejoin"
-	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // The rejoiner lets replicas back into Raft after a restart, once the rules of package rejoin allow it.
@@ -44,9 +43,7 @@ func (rj *rejoiner) answer(q rejoin.Query) {
 		view := rj.rejoinView(r)
 		a.Term, a.LogEnd = r.term, r.log.End()
 		a.Members, a.ProposedJoint, a.AppliedTerm = r.desc, view.ProposedJoint, view.AppliedTerm
-		if rj.speaks(version.Recorded) {
-			a.Version, a.Start = r.desc.GetVersion(), string(r.desc.GetStart())
-		}
+		a.Version, a.Start = r.desc.GetVersion(), string(r.desc.GetStart())
 		if r.leader != nil {
 			a.Acked = r.log.At(r.progress(q.From).Match)
 			rj.roles.tellIfRemoved(r, q.From)

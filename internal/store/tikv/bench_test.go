@@ -27,7 +27,7 @@ func BenchmarkRequestPath(b *testing.B) {
 	check(b, err)
 	Register(n.GRPC, Config{
 		Store: func() (Store, error) { return s, nil }, Connection: node.Connection, Requests: node.Requests,
-		Caller: func(context.Context) string { return "" }, Limits: s.limits, Log: n.Log, Version: n.Version.Active,
+		Caller: func(context.Context) string { return "" }, Limits: s.limits, Log: n.Log,
 		Refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "refusals"}, []string{"reason"}),
 	})
 	var serving sync.WaitGroup

@@ -13,11 +13,11 @@ import (
 
 // Under returns the command for a cluster with that lineage, in which the lack of a record may prove nothing.
 func (c Command) Under(l timeline.Lineage) Command {
-	until, eval := timestamp.TS(l.GetForgotten().GetOutcomesUntil()), c.Eval
+	until, eval := l.OutcomesUnknown(), c.Eval
 	if until == 0 {
 		return c
 	}
-	probes := c.Kind == Locks && (c.Start == sequence.ProbeStart || c.Start == sequence.ProbeFirst)
+	probes := c.Kind == Locks && sequence.ProbeFirst <= c.Start && c.Start <= sequence.ProbeLast
 	c.Eval = func(r *Range) Outcome {
 		r.forgotten = until
 		out := eval(r)
@@ -42,13 +42,15 @@ func (r *Range) correctProbe(out Outcome, start timestamp.TS, l timeline.Lineage
 	if len(reply.Errors) > 0 && reply.Errors[0].Conflict.GetConflictCommitTs() != 0 {
 		found := reply.Errors[0].Conflict
 		v := mvcc.Version{Key: found.Key, TS: timestamp.TS(found.ConflictCommitTs), Start: timestamp.TS(found.ConflictTs)}
-		if start == sequence.ProbeStart {
+		if start != sequence.ProbeFirst {
 			if lookup := r.passExpired(&v, l.MayHaveExpired()); lookup != nil {
 				return Outcome{Lookup: lookup}
 			}
 		}
 		doubt.Commit = mvcc.CommitOf(v.TS, v.Start, l.Backup())
-		if found.ConflictTs, found.ConflictCommitTs = uint64(v.Start), uint64(doubt.Commit); found.ConflictCommitTs > l.Forgotten.WritesUntil {
+		doubt.Ambiguous = start == sequence.ProbeLast && doubt.Commit <= l.MayHaveMerged()
+		found.ConflictTs, found.ConflictCommitTs = uint64(v.Start), uint64(doubt.Commit)
+		if !doubt.Ambiguous && found.ConflictCommitTs > l.GetForgotten().GetWritesUntil() {
 			return out
 		}
 	} else {
@@ -56,7 +58,7 @@ func (r *Range) correctProbe(out Outcome, start timestamp.TS, l timeline.Lineage
 		if lost == nil {
 			return out
 		}
-		if doubt.Until = timestamp.TS(lost.Until); timestamp.TS(lost.From) >= l.Backup() {
+		if doubt.Until = timestamp.TS(lost.Until); l.HasChangesOf(lost) {
 			doubt.From = max(timestamp.TS(lost.From), 1)
 		}
 	}
