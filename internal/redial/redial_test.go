@@ -12,7 +12,7 @@ import (
 )
 
 func TestARequestThatIsRepeatedGetsPastASilentHostOfItsName(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.2:0") // It accepts connections, as a paused process does, and reads nothing.
+	listener, err := net.Listen("tcp", "127.0.0.2:0") // It accepts connections, as a paused process does, and answers nothing.
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,6 +26,7 @@ func TestARequestThatIsRepeatedGetsPastASilentHostOfItsName(t *testing.T) {
 	go func() { _ = server.Serve(sound) }()
 	defer server.Close()
 
+	clear(turns.dialled)
 	usual := lookUp
 	defer func() { lookUp = usual }()
 	lookUp = func(context.Context, string, string) ([]netip.Addr, error) {
@@ -48,6 +49,9 @@ func TestARequestThatIsRepeatedGetsPastASilentHostOfItsName(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer silent.Close()
+	if _, err := silent.Read(make([]byte, 1)); err != nil { // A connection that no request has used would stay in the pool.
+		t.Fatal(err)
+	}
 	if giveUp(); <-failed == nil {
 		t.Fatal("the silent host has answered")
 	}
