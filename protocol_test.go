@@ -23,12 +23,18 @@ import (
 var gated = map[string]string{
 	"ImportsRecord.since_founding":  "control/imports.go",
 	"RosterRecord.founding_version": "control/service.go",
+	"ArchiveOrigin.sink_records":    "control/sink_records.go",
+	"ArchiveSegment.sink_records":   "capture/serve/sink_records.go",
+	"Control.SaveSinkRecords":       "capture/serve/sink_records.go",
+	"Control.SinkOrders":            "capture/serve/sink_records.go",
+	"Feed.SaveSinkRecords":          "capture/serve/sink_records.go",
+	"Feed.SinkOrders":               "capture/serve/sink_records.go",
 }
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.
 var ofClients = []string{
 	"FeedBatch.snapshot", "FeedRequest.if_new",
-	"FeedNowResponse.recovered",
+	"FeedNowResponse.recovered", "FeedNowResponse.recoveries_unknown",
 }
 
 // early are in use at version 3 as well, where the release before keeps or ignores them. Each records or guards an event

@@ -50,6 +50,16 @@ func (c *Client) Recovered(ctx context.Context) (Timestamp, error) {
 	return Timestamp(reply.GetRecovered()), err
 }
 
+// RecoveriesUnknown returns up to when the cluster may have forgotten a loss of ranges, which is zero if it has forgotten none.
+// It returns nil if the capture node is of a release that does not say.
+func (c *Client) RecoveriesUnknown(ctx context.Context) (*Timestamp, error) {
+	reply, err := call(ctx, c, pb.FeedClient.Now, &pb.FeedNowRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return (*Timestamp)(reply.RecoveriesUnknown), nil
+}
+
 // AcceptedLosses returns those of Config.AcceptLoss that a feed or an audit of the changes above from and at or below until overlaps.
 // A program can record them beside what it has worked out from that interval.
 func (c *Client) AcceptedLosses(ctx context.Context, from, until Timestamp, keys Keys) ([]Loss, error) {

@@ -67,9 +67,9 @@ type SinkReport struct {
 	// Discarded is when the destination last recorded that it gave up a change, or zero.
 	// The cluster keeps the latest, even from a question. See [SinkDiscardsLost].
 	Discarded *Timestamp
-	// GivenUp is how many changes it had given up by then. A question that has fewer, and no Discarded, is refused likewise.
-	GivenUp *uint64
-	// Discards says which those were.
+	// GivenUp and Discards say how many changes it has given up, and which, for those from before the cluster kept [SinkOrders].
+	// A question that has fewer, and no Discarded, is refused likewise.
+	GivenUp  *uint64
 	Discards *SinkDiscards
 	// Owned is, in a question, when the destination's last owner started. A cluster that has been restored or recovered
 	// since then refuses any Length, and a Discarded from before that.
@@ -126,7 +126,11 @@ const SinkNewDestination = pb.NewDestination
 // AckAsSink is [Client.Ack] for a sink that has reported itself as the owner of its destination.
 // It has no effect once a later owner has reported, however long it was on its way.
 func (c *Client) AckAsSink(ctx context.Context, name string, ts Timestamp, as SinkReport) error {
-	return c.ack(ctx, name, ts, &pb.SinkRun{Name: as.Name, Destination: as.Destination, Started: uint64(as.Started), Place: as.Place})
+	return c.ack(ctx, name, ts, as.run())
+}
+
+func (r SinkReport) run() *pb.SinkRun {
+	return &pb.SinkRun{Name: r.Name, Destination: r.Destination, Started: uint64(r.Started), Place: r.Place}
 }
 
 // SinkDiscards stand for the versions that a destination had given up by some time. A question with an earlier time than the

@@ -72,15 +72,8 @@ func progressFromBeforeAReplay(t billingTrial) {
 		t.save(backup+"_old", "progress")
 		t.start(append(flags, "--until", "0")...).expectExit(t, 0, "")
 		t.save(backup+"_new", "progress")
-		discarded := t.answer(`SELECT coalesce(progress->>'discarded', '0') FROM @_progress`)
 		t.putBack(backup+"_old", "progress")
-		overrule := []string{"--until", "0", "--discards-repeated", discarded}
-		if discarded != "0" { // The cluster knows that it is old, and to overrule that must not help.
-			t.start("--until", "0").expectExit(t, 1, "from before a discard")
-			t.start(overrule...).expectExit(t, 1, "repeat 1 too few")
-			overrule = append(overrule, "--discards-omitted", "1")
-		}
-		t.start(overrule...).expectExit(t, 1, saying)
+		t.start("--until", "0").expectExit(t, 1, saying)
 		t.putBack(backup+"_new", "progress")
 	}
 	setBack("replay", "which is still a dead letter")

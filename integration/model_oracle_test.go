@@ -101,7 +101,7 @@ func (s *story) latest(key string, at client.Timestamp) *modelVersion {
 
 // noteDiscards comes before each run, which may give up what its flags cover.
 func (s *story) noteDiscards() {
-	for order := range slices.Chunk(slices.Concat(s.discards, s.repeated), 2) {
+	for order := range slices.Chunk(s.discards, 2) {
 		for _, v := range s.versions {
 			covered := order[1] == s.name+"/"+v.key || order[0] == "--discard-until" && v.ts.String() <= order[1] // Both have as many digits.
 			v.unwanted = v.unwanted || covered && !s.fits(v) || order[1] == s.name+"/"+v.key+"@"+v.ts.String()

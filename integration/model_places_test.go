@@ -137,8 +137,7 @@ type modelDatabase struct {
 	period  time.Duration
 	cured   time.Time // The end of the first period after the cure.
 
-	backup    *story   // As it was then.
-	discarded []string // The flags that would repeat each discard so far.
+	backup *story // As it was then.
 }
 
 func newModelDatabase(s *story, p postgresSystem, history bool, period time.Duration) *modelDatabase {
@@ -223,21 +222,11 @@ func (d *modelDatabase) backUpOrRestore() {
 		return
 	}
 	d.s.note("restore")
-	for _, order := range [][2]string{{"--discard", "NOT snapshot"}, {"--discard-row", "snapshot"}} {
-		versions, _ := d.ask(`SELECT convert_from(key, 'UTF8') || chr(64) || ts FROM @_discards WHERE ` + order[1])
-		for _, version := range versions {
-			d.discarded = append(d.discarded, order[0], version)
-		}
-	}
 	d.administer("DROP DATABASE @", "ALTER DATABASE @_backup RENAME TO @")
 	d.s.unconstrain()
 	d.s.loadedBy, d.backup = d.backup.loadedBy, nil
 	// A table that the backup lacks is loaded as of another time, and its rows may then be other versions than were discarded.
 	maps.DeleteFunc(d.s.given, func(question, _ string) bool { return d.s.loadedBy[strings.Fields(question)[0]] == 0 })
-}
-
-func (d *modelDatabase) repeatDiscards() {
-	d.s.repeated = append([]string{"--discards-repeated", d.s.lab.now(d.s).String()}, d.discarded...)
 }
 
 func (d *modelDatabase) empty() {

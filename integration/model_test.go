@@ -124,7 +124,6 @@ type story struct {
 	deadLetters bool
 	drops       []string
 	discards    []string
-	repeated    []string    // The discards that a restore has lost.
 	resends     [2][]string // For each partition, until it has exited with 0.
 
 	constrained bool // Whether the user's constraint is on the invoices.
@@ -335,7 +334,7 @@ func (s *story) start(part int, until client.Timestamp, more ...string) *process
 		text += fmt.Sprintf("  %s: {pattern: '%s/%s', columns: {%s}}\n", s.table(table), s.name, s.pattern(table), columns)
 	}
 	must(s, os.WriteFile(file, []byte(text), 0o600))
-	flags := append([]string{"--partition", fmt.Sprint(part, "/", s.parts), "--until", until.String(), fmt.Sprint("--dead-letter=", s.deadLetters)}, slices.Concat(s.discards, s.repeated)...)
+	flags := append([]string{"--partition", fmt.Sprint(part, "/", s.parts), "--until", until.String(), fmt.Sprint("--dead-letter=", s.deadLetters)}, s.discards...)
 	for _, name := range s.drops {
 		flags = append(flags, "--drop", name)
 	}
@@ -483,7 +482,6 @@ func modelAdvice() []advice {
 			s.drops, s.lines = slices.DeleteFunc(s.drops, func(name string) bool { return name == s.table(found[1]) }), found[1]
 			s.add(s.lines)
 		}},
-		{regexp.MustCompile(`could bill what was given up`), func(s *story, _ []string) { s.place.(*modelDatabase).repeatDiscards() }},
 		{regexp.MustCompile(`fits now`), func(s *story, _ []string) { s.discards = nil }},
 		{regexp.MustCompile("the cluster knows partition .* `rangefeed consumer delete (\\S+)`"), func(s *story, found []string) { s.release(found[1]) }},
 		{regexp.MustCompile(`as the sink of another destination`), func(s *story, _ []string) { s.release(s.name, s.name+".0", s.name+".1") }},

@@ -54,107 +54,7 @@ func (l *lab) forceHorizonTo(t testing.TB, ts client.Timestamp) {
 	})
 }
 
-func TestRestoredDatabaseDoesNotBillADiscardedVersion(test *testing.T) {
-	test.Parallel()
-	t := newLedger(test, startLab(test), startPostgres(test), "discarded")
-	t.begin()
-	restored, backedUp := t.dumpInto("restored"), t.lab.now(t)
-	t.write(1, invoiceOf("9999.505"))
-	end := t.endPeriod()
-	t.write(1, invoiceOf("120"))
-	t.sync(0, "discarding", "--discard", t.invoice(1))
-	t.expectAnswer("100", stateTotal, end)
-	t.widen()
-	restored.sync(1, "--discards-repeated", "--discard", t.invoice(1))
-	restored.sync(1, "--discards-repeated", "--discards-repeated", backedUp.String())
-	heldForBackup := func() bool {
-		holds, err := t.lab.feed.Consumers(t.Context())
-		must(t, err)
-		return slices.ContainsFunc(holds, func(c client.Consumer) bool { return strings.HasPrefix(c.Name, t.sink+".") && c.TS <= backedUp })
-	}
-	if !heldForBackup() {
-		t.Error("nothing keeps the backup's history while its discards are being looked up")
-	}
-	version := t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_discards`)
-	restored.sync(0, "discarding", "--discard", version, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
-	restored.expectAnswer("100", stateTotal, end)
-	restored.sync(0, "")
-	if heldForBackup() {
-		t.Error("the backup's history is still held, though its sink has passed it")
-	}
-}
-
-func TestAnotherOrderDoesNotMakeUpForADiscardThatIsLeftOut(test *testing.T) {
-	test.Parallel()
-	t := newLedger(test, startLab(test), startPostgres(test), "surplus")
-	t.begin()
-	restored := t.dumpInto("restored")
-	t.write(1, invoiceOf("9999.505"))
-	end := t.endPeriod()
-	t.write(1, invoiceOf("1"))
-	t.write(1, invoiceOf("100"))
-	t.sync(0, "discarding", "--discard", t.invoice(1))
-	t.widen()
-	right := "--discard=" + t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_discards`)
-	other := "--discard=" + t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_invoices_changes WHERE amount = 1`)
-	repeated := "--discards-repeated=" + t.answer(`SELECT progress->>'discarded' FROM @_progress`)
-	restored.sync(1, "the orders name other versions", other, repeated)
-
-	must(t, t.lab.feed.DeleteConsumer(t.Context(), t.sink))
-	restored.sync(1, "from before a discard that its sink had stored")
-	restored.sync(1, "the orders repeat 1 too few", repeated)
-	restored.sync(1, "the orders name other versions", other, repeated)
-	restored.sync(0, "discarding", right, other, repeated)
-	restored.expectAnswer("100", stateTotal, end)
-}
-
-func TestTheDiscardsOfAnEarlierReleaseAreNotLeftOutEither(test *testing.T) {
-	test.Parallel()
-	t := newLedger(test, startLab(test), startPostgres(test), "uncounted")
-	t.begin()
-	restored := t.dumpInto("restored")
-	var orders []string
-	for range 2 {
-		t.exec(t, t.named(`UPDATE @_progress SET progress = progress - 'given_up' - 'given_up_digest'`)) // That release stored neither.
-		t.write(1, invoiceOf("9999.505"))
-		t.write(1, invoiceOf("100"))
-		t.sync(0, "discarding", "--discard", t.invoice(1))
-		orders = append(orders, "--discard="+t.invoice(1)+"@"+t.answer(`SELECT max(ts) FROM @_discards`))
-	}
-	orders = append(orders, "--discards-repeated="+t.answer(`SELECT progress->>'discarded' FROM @_progress`))
-	t.widen()
-	restored.sync(1, "the orders repeat 1 too few", orders[1:]...)
-	restored.sync(0, "discarding", orders...)
-}
-
-func TestNoDiscardIsLeftOutUnnoticedAfterARestore(test *testing.T) {
-	test.Parallel()
-	t := newLedger(test, startLab(test), startPostgres(test), "omitted")
-	t.begin()
-	var end time.Time
-	discard := func() string {
-		t.write(1, invoiceOf("9999.505"))
-		end = t.endPeriod()
-		t.write(1, invoiceOf("100"))
-		t.sync(0, "discarding", "--discard", t.invoice(1))
-		return "--discard=" + t.invoice(1) + "@" + t.answer(`SELECT max(ts) FROM @_discards`)
-	}
-	kept := discard()
-	restored := t.dumpInto("restored")
-	first, second := discard(), discard()
-	repeated := "--discards-repeated=" + t.answer(`SELECT progress->>'discarded' FROM @_progress`)
-	t.widen()
-	restored.sync(1, "the orders repeat 2 too few", repeated)
-	restored.sync(1, "the orders repeat 1 too few", repeated, kept, first)
-	restored.start(repeated, first, "--discards-omitted=1", "--until", restored.answer(`SELECT checkpoint FROM @_progress`)).expectExit(t, 0, "")
-	restored.sync(1, "has yet to pass")
-	restored.sync(0, "discarding", repeated, kept, first, second)
-	restored.expectAnswer("100", stateTotal, end)
-	restored.sync(0, "")
-	restored.expectAnswer("3", `SELECT progress->>'given_up' FROM @_progress`)
-}
-
-// The edited progress stands for a partition that was killed between the commit of a discard and its report.
+// The edited progress stands for a partition that was killed between the commit of a discard and its report, and gave the cluster no order.
 func TestClusterHearsOfEveryPartitionsDiscardBeforeAPeriodCloses(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "unreported")
@@ -163,8 +63,8 @@ func TestClusterHearsOfEveryPartitionsDiscardBeforeAPeriodCloses(test *testing.T
 	restored := t.dumpInto("restored")
 	t.endPeriod()
 	end := t.endPeriod()
-	discarded := t.sync(0, "", "--partition", "1/2")
-	t.exec(t, t.named(`UPDATE @_progress SET progress = progress || '{"discarded": "`+discarded.String()+`"}' WHERE partition = 1`))
+	t.sync(0, "", "--partition", "1/2")
+	t.exec(t, t.named(`UPDATE @_progress SET progress = progress || '{"discarded": "`+t.lab.now(t).String()+`"}' WHERE partition = 1`))
 	t.sync(0, "", "--partition", "0/2")
 	t.expectAnswer("1", `SELECT count(*) FROM @_closed_periods WHERE period_end = $1`, end)
 	restored.sync(1, "from before a discard", "--partition", "1/2")
@@ -455,7 +355,7 @@ func TestDiscardOfAnAddedTablesRowIsRepeatedThoughItsCorrectionIsAnEarlierValue(
 	restored := t.dumpInto("restored")
 	t.write(1, invoiceOf("7"))
 	t.write(1, invoiceOf("1.005"))
-	added := t.sync(0, "")
+	t.sync(0, "")
 	t.describe(loads, onlyInvoices)
 	t.sync(0, "", "--dead-letter")
 	t.endPeriod()
@@ -464,9 +364,8 @@ func TestDiscardOfAnAddedTablesRowIsRepeatedThoughItsCorrectionIsAnEarlierValue(
 	t.sync(0, "discarding", "--discard", t.invoice(1))
 	end := t.lastChangesPeriodEnd()
 	t.expectBill("100", "invoices", end)
-	orders := []string{"--discard-row", t.invoice(1) + "@" + added.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
-	restored.start(append(orders, "--until", "0")...).expectExit(t, 0, "")
-	restored.sync(0, "", orders...)
+	restored.start("--until", "0").expectExit(t, 0, "")
+	restored.sync(0, "")
 	restored.expectBill("100", "invoices", end)
 }
 
@@ -479,7 +378,7 @@ func TestRepeatedDiscardWithAWrongTimestampGivesNothingUp(test *testing.T) {
 	t.write(1, invoiceOf("1.005"))
 	wrong, end := t.lab.now(t), t.endPeriod()
 	t.write(1, invoiceOf("120"))
-	t.sync(0, "discarding", "--discard", t.invoice(1))
+	t.discardUnkept("--discard", t.invoice(1))
 	t.expectAnswer("150", stateTotal, end)
 	repeated := t.answer(`SELECT progress->>'discarded' FROM @_progress`)
 	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", repeated)
@@ -502,7 +401,7 @@ func TestRepeatedDiscardWithAWrongTimestampGivesNothingUpInAnAddedTable(test *te
 	t.endPeriod()
 	wrong, end := t.lab.now(t), t.endPeriod()
 	t.write(1, invoiceOf("120"))
-	t.sync(0, "discarding", "--discard", t.invoice(1))
+	t.discardUnkept("--discard", t.invoice(1))
 	t.expectAnswer("150", stateTotal, end)
 	repeated := t.answer(`SELECT progress->>'discarded' FROM @_progress`)
 	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", repeated)
@@ -522,14 +421,12 @@ func TestRepeatedDiscardHoldsWhateverTheKeyHasNow(test *testing.T) {
 	t.expectAnswer("100", stateTotal, end)
 	t.widen()
 	t.write(1, invoiceOf("1.005"), 2, invoiceOf("0.12345"))
-	ts := "@" + t.answer(`SELECT min(ts) FROM @_discards`)
-	restored.sync(0, "", "--dead-letter", "--discard", t.invoice(1)+ts, "--discard", t.invoice(2)+ts, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.sync(0, "", "--dead-letter")
 	restored.sync(0, "")
 	restored.expectAnswer("100", stateTotal, end)
 	restored.expectAnswer("1", `SELECT count(*) FROM @_dead_letters`)
 }
 
-// The edited progress stands for a sink that was killed between the commit of a discard and its line in the log.
 func TestLogNamesExactlyTheDiscardsThatWereStored(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "logged")
@@ -545,9 +442,6 @@ func TestLogNamesExactlyTheDiscardsThatWereStored(test *testing.T) {
 	t.write(1, invoiceOf("1"))
 	expectLines(0, 1, "--discard", t.invoice(1))
 	expectLines(1, 0, "--discard", t.invoice(1), "--dead-letter")
-	expectLines(0, 0)
-	t.exec(t, `UPDATE logged_progress SET progress = progress || jsonb_build_object('unlogged', (SELECT corrected_by::text FROM logged_discards))`)
-	expectLines(1, 0)
 	expectLines(0, 0)
 }
 
@@ -570,7 +464,7 @@ func TestDiscardOfARowIsRepeatedThoughAChangeHasItsTimestamp(test *testing.T) {
 	t.write(1, invoiceOf("20"))
 	t.sync(0, "ts="+added+" row=true", "--discard", t.invoice(1))
 	t.expectAnswer("null", stateTotal, end)
-	restored.sync(0, "", "--discard-row", t.invoice(1)+"@"+added, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.sync(0, "")
 	restored.expectAnswer("null", stateTotal, end)
 }
 
@@ -588,12 +482,12 @@ func TestRepeatedDiscardOfAChangeTakesNoRowOutOfALaterSnapshot(test *testing.T) 
 	between := t.lab.now(t).String()
 	t.write(1, invoiceOf("120"))
 	t.sync(0, "discarding", "--discard", t.invoice(1))
-	version, repeated := t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_discards`), t.answer(`SELECT progress->>'discarded' FROM @_progress`)
+	version := t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_discards`)
 	t.describe(loads)
-	restored.start("--discards-repeated", repeated, "--discards-omitted=1", "--until", between).expectExit(t, 0, "")
+	restored.start("--until", between).expectExit(t, 0, "")
 	t.describe(loads, onlyInvoices)
-	restored.sync(1, "restore the backup again", "--discard", version, "--discards-repeated", repeated)
-	restored.sync(0, "discarding", "--discard-row", version, "--discards-repeated", repeated)
+	restored.sync(1, "restore the backup again")
+	restored.sync(0, "discarding", "--discard-row", version)
 }
 
 // The restore of the older backup gives up the row's version as a change, and its log then has that line too.
@@ -606,7 +500,7 @@ func TestOrdersFromTheLogOfAnEarlierRestoreAreAccepted(test *testing.T) {
 	older := t.dumpInto("older")
 	t.write(1, invoiceOf("1.005"))
 	t.sync(0, "")
-	newer := t.dumpInto("newer")
+	newer, unaided := t.dumpInto("newer"), t.dumpInto("unaided")
 	t.sync(0, "")
 	t.describe(loads, onlyInvoices)
 	t.endPeriod()
@@ -618,6 +512,8 @@ func TestOrdersFromTheLogOfAnEarlierRestoreAreAccepted(test *testing.T) {
 	older.sync(0, "row=false", "--discard-row", t.answer(version), "--discards-repeated", t.answer(repeated))
 	newer.sync(0, "", "--discard-row", t.answer(version), "--discard", older.answer(version), "--discards-repeated", older.answer(repeated))
 	newer.expectAnswer("null", stateTotal, end)
+	unaided.sync(0, "")
+	unaided.expectAnswer("null", stateTotal, end)
 }
 
 func TestRowThatIsLeftOutOfAResendIsNoDiscardToRepeat(test *testing.T) {
@@ -642,31 +538,43 @@ func TestRowThatIsLeftOutOfAResendIsNoDiscardToRepeat(test *testing.T) {
 // After the restore, one discarded row comes as a row of an earlier snapshot, and the other as two changes.
 func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing.T) {
 	test.Parallel()
-	t := newLedger(test, startLab(test), startPostgres(test), "added")
-	const loads = `@_loads: {prefix: "@/load/"}`
-	t.describe(loads)
-	t.write(1, invoiceOf("1.005"))
-	t.sync(0, "")
-	restored := t.dumpInto("restored")
-	t.write(2, invoiceOf("7"))
-	t.write(2, invoiceOf("20.005"))
-	added := t.sync(0, "")
-	t.describe(loads, onlyInvoices)
-	t.sync(0, "", "--dead-letter")
-	t.endPeriod()
-	end := t.endPeriod()
-	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
-	t.sync(0, "row=true", "--discard", t.invoice(1), "--discard", t.invoice(2))
-	t.expectAnswer("null", stateTotal, end)
-	t.describe(loads, strings.Replace(onlyInvoices, "12,2", "13,3", 1))
-	repeatAs := func(flag string) []string {
-		return []string{flag, t.invoice(1) + "@" + added.String(), flag, t.invoice(2) + "@" + added.String(),
-			"--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
+	for name, kept := range map[string]bool{"by the cluster": true, "by the user": false} {
+		test.Run(name, func(test *testing.T) {
+			test.Parallel()
+			t := newLedger(test, startLab(test), startPostgres(test), "added")
+			const loads = `@_loads: {prefix: "@/load/"}`
+			t.describe(loads)
+			t.write(1, invoiceOf("1.005"))
+			t.sync(0, "")
+			restored := t.dumpInto("restored")
+			t.write(2, invoiceOf("7"))
+			t.write(2, invoiceOf("20.005"))
+			added := t.sync(0, "")
+			t.describe(loads, onlyInvoices)
+			t.sync(0, "", "--dead-letter")
+			t.endPeriod()
+			end := t.endPeriod()
+			t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+			if orders := []string{"--discard", t.invoice(1), "--discard", t.invoice(2)}; kept {
+				t.sync(0, "row=true", orders...)
+			} else {
+				t.discardUnkept(orders...)
+			}
+			t.expectAnswer("null", stateTotal, end)
+			t.describe(loads, strings.Replace(onlyInvoices, "12,2", "13,3", 1))
+			repeatAs := func(flag string) []string {
+				return []string{flag, t.invoice(1) + "@" + added.String(), flag, t.invoice(2) + "@" + added.String(), t.wordFlag()}
+			}
+			if kept {
+				restored.sync(0, "")
+			} else {
+				restored.sync(1, "make it --discard-row", repeatAs("--discard")...)
+				restored.sync(0, "", repeatAs("--discard-row")...)
+			}
+			restored.expectAnswer("null", stateTotal, end)
+			restored.expectAnswer("21", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
+		})
 	}
-	restored.sync(1, "make it --discard-row", repeatAs("--discard")...)
-	restored.sync(0, "", repeatAs("--discard-row")...)
-	restored.expectAnswer("null", stateTotal, end)
-	restored.expectAnswer("21", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
 }
 
 func TestSinkFromZeroHoldsThePeriodOfItsFirstChange(test *testing.T) {

@@ -90,6 +90,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [a-table-amid-its-first-load](a-table-amid-its-first-load.md): how PostgreSQL fails a query of a table that lacks rows.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 - [sink-model](sink-model.md): a model of an operator, run against every sink, and what it has found.
+- [the-cluster-keeps-the-discards](the-cluster-keeps-the-discards.md): how a restored ledger repeats its discards, and why a close waits for the backup log.
 - [sink-parts](sink-parts.md): the parts of a sink's core.
 - [sink-limits](sink-limits.md): one rule for a destination's limits of size, time and rate.
 - [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, while the sink still guessed them.

@@ -5,7 +5,7 @@ A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 231 was caught:** `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 239 was caught:** those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
 - The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
@@ -233,6 +233,21 @@ or an assertion in the product or in a simulated client.
 | `delay-ignores-echoes` | And what its peers' echoes take beyond their best | not in 100 | `TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
 | `distance-is-delay` | A round trip that is always long is no delay | not in 100 | `TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
 | `one-peer-is-delay` | Nor is one late peer | not in 100 | `TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
+
+## Discards
+
+These were planted when they were added. The simulation has no sinks, so the first five met [a model of their own](the-cluster-keeps-the-discards.md#what-the-model-found).
+
+| Bug | The rule that it undoes | The test that caught it |
+|---|---|---|
+| `earlier-owner-orders` | Only a destination's latest owner can order a discard | `TestNoHistoryOfRestoresChangesAClosedBill`, seed 1131 |
+| `close-ignores-log` | No period closes on a discard that a backup log lacks | `TestNoHistoryOfRestoresChangesAClosedBill`, seed 1670 |
+| `any-copy-vouches` | A new cluster vouches for the orders only if they are from the end of a log | `TestNoHistoryOfRestoresChangesAClosedBill`, seed 1138 |
+| `doubt-not-inherited` | A new cluster vouches only for the orders that its parent could | `TestNoHistoryOfRestoresChangesAClosedBill`, seed 18640 |
+| `forgetting-leaves-no-trace` | Control records up to when it has forgotten orders | `TestNoHistoryOfRestoresChangesAClosedBill`, seed 1798 |
+| `discard-unordered` | The cluster has a discard before the destination commits it | `TestADiscardIsInTheClusterBeforeItIsCommitted` |
+| `earlier-discards-stay-behind` | A sink hands over the discards that only its destination has | `TestTheClusterTakesEarlierDiscardsOverFromTheDatabase` |
+| `counted-version-passes` | A destination that has counted a discarded version is refused | `TestADatabaseThatHasCountedWhatItsCopyDiscardedIsRefused` |
 
 ## Parting
 

@@ -39,7 +39,7 @@ partition has passed its end, and its changes match the stores' own audit.`,
 	require(cmd, "url")
 	return sinkVerb(cmd, "table", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
 		if !cfg.History {
-			if err := refuseUnused(cmd, "without --history, since a correction then settles a letter by itself", "discard", "discard-until", "discards-repeated", "discard-row"); err != nil {
+			if err := refuseUnused(cmd, "without --history, since a correction then settles a letter by itself", "discard", "discard-until", "forget-discards", "discards-repeated", "discard-row"); err != nil {
 				return nil, err
 			}
 		}

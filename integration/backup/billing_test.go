@@ -81,9 +81,7 @@ func closeThePeriodOfTheLastBackup(t *testing.T, restoreFlags func(older client.
 	}
 	loss := restored.Losses[0]
 	r.begin("kv", "put", "invoice/2", "1").succeeds()
-	refused := begin(r, r.now(), "--accept-loss", loss.ID)
-	refused.fails(1, "--discards-repeated")
-	bill(r, r.now().Add(period), "--accept-loss", loss.ID, "--discards-repeated", lastDiscard.FindStringSubmatch(refused.stderr())[1])
+	bill(r, r.now().Add(period), "--accept-loss", loss.ID)
 	conn, err := pgx.Connect(t.Context(), postgres.URL)
 	must(t, err)
 	var billed int

@@ -26,7 +26,7 @@ type fact func(s *site) (check func(next *site, lossless bool))
 
 // factsByRecord has a row for each of control's records. Those without a fact describe only the cluster's own nodes.
 var factsByRecord = map[string][]fact{
-	"sinks": {aDiscard, aLogsLength}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
+	"sinks": {aDiscard, aLogsLength}, "sink-records": {anOrder}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
 	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil,
 }
 
@@ -86,6 +86,32 @@ func aDiscard(s *site) func(*site, bool) {
 			s.wantPassedOn(client.SinkReport{Name: "billing", Discarded: new(s.now())})
 		}
 		next.ask(client.SinkReport{Name: "billing", Owned: &owned, Discarded: &discarded}, "")
+	}
+}
+
+func anOrder(s *site) func(*site, bool) {
+	ledger := client.SinkOrdersRequest{As: client.SinkReport{Name: "ledger"}, Origin: "first"}
+	order := ledger
+	order.Owns, order.Add = true, []client.SinkDiscard{{Key: "invoice/1", TS: s.now()}}
+	_, err := s.feed.SinkOrders(s.t.Context(), order)
+	must(s.t, err)
+	return func(next *site, lossless bool) {
+		if kept, err := next.feed.SinkOrders(s.t.Context(), ledger); err != nil || len(kept.Discards) != 1 || kept.Discards[0].TS != order.Add[0].TS {
+			s.t.Errorf("the new cluster has the orders %v (%v), want %v", kept, err, order.Add)
+		}
+		if lossless {
+			feed, err := client.New(client.Config{Addresses: s.CaptureAddrs(), GiveUpAfter: time.Nanosecond})
+			must(s.t, err)
+			defer feed.Close()
+			order.Add = []client.SinkDiscard{{Key: "invoice/2", TS: s.now()}}
+			await(s.t, "the refusal of a late order", func() bool {
+				_, err := feed.SinkOrders(s.t.Context(), order)
+				if err == nil {
+					s.t.Fatal("the demoted cluster has taken an order")
+				}
+				return strings.Contains(err.Error(), "has passed on its record")
+			})
+		}
 	}
 }
 

@@ -200,7 +200,7 @@ func (a *Archive) Plan(ctx context.Context, backup, until timestamp.TS) (*Plan, 
 	}
 	p.Parent = proto.CloneOf(p.Manifest.Origin)
 	p.Parent.Timelines = TimelinesUpTo(p.Parent, c.timelines(), p.At)
-	p.Parent.Lengths = cmp.Or(c.lengths(base.TS), p.Parent.Lengths)
+	p.Parent.Lengths, p.Parent.SinkRecords = cmp.Or(c.lengths(base.TS), p.Parent.Lengths), c.sinkRecordsAfter(base.TS)
 	for _, b := range c.Backups {
 		own := timeline.Chain(b.Manifest.GetOrigin().GetTimelines()).Current()
 		if base.TS < b.TS && b.TS <= min(p.At, timeline.Chain(p.Parent.Timelines).Trusted(own)) {

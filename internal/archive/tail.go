@@ -26,6 +26,8 @@ type Stretch struct {
 	IDs []*IDs
 	// Lengths are the latest that its segments have of the sinks, or nil.
 	Lengths *pb.SinkLengths
+	// SinkRecords is the same for the sinks' orders.
+	SinkRecords *pb.CarriedSinkRecords
 	// Obstacle may say of an empty stretch why the log cannot be followed, although it seems to go on.
 	Obstacle error
 }
@@ -83,7 +85,10 @@ func (t *Tail) Next(ctx context.Context, until timestamp.TS) (Stretch, error) {
 	}
 	if s.Until, s.Files = c.cover(t.reached, until); s.Until > s.From {
 		t.reached, s.Timelines, s.IDs = s.Until, c.timelines(), c.ids()
-		s.Lengths = c.lengths(s.From)
+		s.Lengths, s.SinkRecords = c.lengths(s.From), c.sinkRecords()
+		if slices.ContainsFunc(c.Logs, func(l *Log) bool { return l.Partitions > 1 }) { // Partition 0 may save more, and no stretch have it.
+			s.SinkRecords = s.SinkRecords.Unawaited()
+		}
 	} else if s.Until < until {
 		s.Obstacle = t.obstacle(c)
 	}

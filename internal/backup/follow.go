@@ -100,6 +100,7 @@ func (s *standby) loadStretch(ctx context.Context, stretch archive.Stretch, befo
 			return errors.New("another command has found that the stores lack some changes: run this one again")
 		} else if at < end.Ts {
 			r.Standby.Reached, r.Standby.Obstacle, r.Parent.Lengths = end, "", cmp.Or(stretch.Lengths, r.Parent.Lengths)
+			r.Parent.SinkRecords = r.Parent.SinkRecords.Merge(stretch.SinkRecords)
 		}
 		return reserve(r)
 	}

@@ -71,7 +71,7 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 		if slices.ContainsFunc(o.NotPromoted, func(id uint64) bool { return id != s.id() }) {
 			return fmt.Errorf("with --offline no other standby is asked, so --not-promoted takes only this one's id, which is %d", s.id())
 		}
-		return s.seal(ctx, nil, len(o.NotPromoted) > 0)
+		return s.seal(ctx, nil, len(o.NotPromoted) > 0, false)
 	}
 	var h archive.Handover
 	if err := s.useLocation(ctx, func() (err error) {
@@ -101,6 +101,7 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 	} else if demotion != nil && err == nil {
 		err = logObstacle{fmt.Errorf("the log ends at %s, and the demotion was at %s", archive.Moment(s.reached()), archive.Moment(final))}
 	}
+	readAll := err == nil
 	switch blocked := errors.As(err, new(logObstacle)); {
 	case blocked && o.Force:
 		s.log.Warn("the rest of the log is given up", "because", err)
@@ -136,7 +137,7 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 		func(asked uint64) error { return s.from.Promote(ctx, s.id(), demotion, asked, o.NotPromoted) }); err != nil {
 		return err
 	}
-	return s.seal(ctx, demotion, neverPromoted)
+	return s.seal(ctx, demotion, neverPromoted, readAll)
 }
 
 // checkOriginals reports whether the standby is known never to have been promoted. One that runs on copied directories cannot
@@ -156,7 +157,8 @@ func (s *standby) loadRest(ctx context.Context, until timestamp.TS) error {
 }
 
 // seal stops the standby from following the log any further. Its demotion is nil if the promotion is forced.
-func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin, neverPromoted bool) error {
+// ReadAll says that it has just read the log to its end.
+func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin, neverPromoted, readAll bool) error {
 	s.log.Info("promoting the standby")
 	return s.update(ctx, func(r *pb.RestoreRecord) error {
 		if r.Standby.Sealed {
@@ -166,7 +168,10 @@ func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin, neverPro
 		known := r.Parent
 		if r.Standby.Lossless {
 			known, r.Parent.Lengths, r.Parent.Imports = demotion, demotion.Lengths, demotion.Imports
-			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks()}
+			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks(), Deleted: demotion.Carried.GetDeleted()}
+			r.Parent.SinkRecords = demotion.SinkRecords
+		} else if !readAll || r.MayHaveServed() {
+			r.Parent.SinkRecords = r.Parent.SinkRecords.Unawaited()
 		}
 		r.Parent.Timelines, r.Parent.Consumers = archive.TimelinesUpTo(known, r.Standby.Timelines, timestamp.TS(r.At)), known.Consumers
 		r.Standby.Timelines = nil

@@ -53,6 +53,13 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 		if err := s.sinks.Update(ctx, func(r *pb.SinksRecord) error { r.PassedOn = final; return nil }); err != nil {
 			return nil, unavailable(err)
 		}
+		// The write of an order that is under way then fails, and is judged again.
+		if err := s.updateSinkRecords(ctx, func(r *pb.SinkRecords) { r.Revision++ }); err != nil {
+			return nil, unavailable(err)
+		}
+	}
+	if s.keepsSinkRecords() {
+		resp.Origin.SinkRecords = s.carriedSinkRecords(now)
 	}
 	resp.Origin.Lengths = sinks.Lengths(s.sinks.Local())
 	if req.Carried {

@@ -165,6 +165,9 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 	if err := s.sinks.Update(ctx, func(own *pb.SinksRecord) error { sinks.Inherit(own, r.Parent, now); return nil }); err != nil {
 		return nil, unavailable(err)
 	}
+	if err := s.updateSinkRecords(ctx, func(own *pb.SinkRecords) { sinks.InheritRecords(own, r.Parent.SinkRecords, now) }); err != nil {
+		return nil, unavailable(err)
+	}
 	if err := s.endInheritedImports(ctx, r); err != nil {
 		return nil, unavailable(err)
 	}

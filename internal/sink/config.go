@@ -52,10 +52,11 @@ type Config struct {
 	// They are for a destination with Needs.EveryVersion, in which no later change settles a dead letter.
 	Discard      []string
 	DiscardUntil *client.Timestamp
-	// DiscardsRepeated lets a destination go on that has lost the discards which were stored up to a time. Discard must have them all.
+	// ForgetDiscards lets the cluster drop this partition's discards when it has no room for more, or the destination has
+	// counted one. It is off, since the destination's earlier backups then need DiscardsRepeated. See journal/the-cluster-keeps-the-discards.md.
+	ForgetDiscards bool
+	// DiscardsRepeated is the user's word that the destination, the cluster and Discard together have every discard that was made up to a time.
 	DiscardsRepeated *client.Timestamp
-	// DiscardsOmitted is how many of them the user leaves out on purpose.
-	DiscardsOmitted uint64
 	// DiscardRows has, as KEY@TS, those of them that were rows of snapshots. In a table that the destination has lost, each covers its key's earlier versions too.
 	DiscardRows []string
 	// DeleteUnmatched sends a delete for each change that a filter leaves out, where a loss of ranges has left it unknown whether the
@@ -93,12 +94,9 @@ func (cfg Config) Check() error {
 	case cfg.Interval < 0:
 		return errors.New("the interval is negative")
 	}
-	if cfg.DiscardsOmitted > 0 && cfg.DiscardsRepeated == nil {
-		return errors.New("--discards-omitted is only for a start with --discards-repeated")
-	}
 	for _, text := range cfg.DiscardRows {
-		if _, ok := versionNamed(text); !ok || cfg.DiscardsRepeated == nil {
-			return fmt.Errorf("--discard-row %s must have the form KEY@TS, and is only for a start with --discards-repeated", text)
+		if _, ok := versionNamed(text); !ok {
+			return fmt.Errorf("--discard-row %s must have the form KEY@TS", text)
 		}
 	}
 	return cfg.Keys.Check()
@@ -133,6 +131,7 @@ type job struct {
 	schema   Schema // That of needs, with what cfg drops and the rules that it corrects.
 	settings string // As in Progress.
 	patience patience
+	repeats  bool // Whether it has found discards to repeat. Only the runner's goroutine uses it.
 }
 
 func newJob(cfg Config, needs Needs) *job {

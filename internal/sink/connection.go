@@ -48,6 +48,9 @@ func (r *runner) copy(ctx context.Context) error {
 	if p, err = r.register(ctx, w, p, last, superseded); err != nil {
 		return err
 	}
+	if p, err = r.discards.own(ctx, w, p, r.commit); err != nil {
+		return err
+	}
 	if err := r.numbers.release(ctx, w, p); err != nil {
 		return err
 	}
@@ -103,9 +106,6 @@ func (r *runner) claim(ctx context.Context, w Writer, p Progress, acknowledged c
 	if err := r.partitions.checkDrops(); err != nil {
 		return p, err
 	}
-	if p, err = r.discards.logAgain(ctx, w, p); err != nil {
-		return p, err
-	}
 	r.partitions.noteOwn(p)
 	if p.Version == 0 {
 		p, err = r.firstProgress(ctx)
@@ -157,16 +157,12 @@ func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, ackno
 	if p, err = r.noteLostRanges(ctx, w, p); err != nil {
 		return p, err
 	}
-	first := !r.owner.claimed
-	if first {
+	if !r.owner.claimed {
 		if err := cmp.Or(r.partitions.checkSnapshots(p), r.checkOrders(p), r.loads.checkOrdered(w, p)); err != nil {
 			return p, Fatal(err)
 		}
 	}
-	if p, err = r.discards.resume(ctx, w, p, first); err != nil {
-		return p, Fatal(err)
-	}
-	return p, nil
+	return r.discards.resume(ctx, w, p)
 }
 
 // register follows a claim, and settles the sink's name and holds in the cluster. Last is the progress that this
@@ -273,7 +269,7 @@ func (r *runner) firstProgress(ctx context.Context) (Progress, error) {
 	if err := r.partitions.checkAllPresent(ctx); err != nil {
 		return Progress{}, err
 	}
-	p := Progress{Version: ProgressVersion, Settings: r.settings, Destination: rand.Text(), Start: start, Checkpoint: start}
+	p := Progress{Version: ProgressVersion, Settings: r.settings, Destination: rand.Text(), Start: start, Checkpoint: start, KnowsLosses: true}
 	trial, err := r.source.read(ctx, r.options(p))
 	if err != nil {
 		return Progress{}, err
@@ -299,8 +295,10 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 		return p, err
 	}
 	p.Letters = r.deadLetters.settle(ctx, p)
-	givenUp := r.discards.givingUp.take()
-	if p, err = r.discards.noteDiscards(ctx, p, givenUp); err != nil {
+	if p, err = r.discards.noteDiscards(ctx, p); err != nil {
+		return p, err
+	}
+	if p, err = r.discards.keep(ctx, p); err != nil {
 		return p, err
 	}
 	p.Unproved, p.Proving = r.spelling.unprovedIn(p), r.spelling.proving
@@ -312,15 +310,8 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 	if err := w.Commit(ctx, sealed); err != nil {
 		return p, err
 	}
-	for _, l := range givenUp {
-		r.discards.logDiscard(l)
-	}
 	r.losses.noteCommitted()
 	r.noteStored(w, p)
-	if p.Unlogged != 0 {
-		p.Unlogged = 0
-		return r.commit(ctx, w, p)
-	}
 	return p, nil
 }
 

@@ -20,7 +20,7 @@ type Version struct {
 func (l DeadLetter) version() Version { return Version{string(l.Key), l.TS} }
 
 // ErrUnwanted is a Writer's reason for a version that is among Session.Unwanted.
-var ErrUnwanted = errors.New("--discard names this version")
+var ErrUnwanted = errors.New("there is an order to discard this version, which needs a later change of the key in the store")
 
 // discardOrders say what the user has decided to give up.
 type discardOrders struct {
@@ -29,20 +29,22 @@ type discardOrders struct {
 	until    *client.Timestamp
 	// named has those of the versions that are on the command line.
 	named map[Version]bool
+	// decided has those that may have been given up before, and so must be again.
+	decided map[Version]bool
 	// given, if set, is when the user named the keys. Their later versions are not meant.
 	given *client.Timestamp
-	// ofSnapshots has those of the versions that the user has said to be rows of snapshots.
+	// ofSnapshots has those of the versions that are rows of snapshots.
 	ofSnapshots map[Version]bool
-	// rows maps each version that traceOrders has added to the row that the user named. A correction must differ from
+	// rows maps each version that traceOrders has added to the row that was ordered. A correction must differ from
 	// that row, and may equal the added version.
 	rows map[Version]DeadLetter
 }
 
 func discardOrdersOf(cfg Config) discardOrders {
-	if len(cfg.Discard)+len(cfg.DiscardRows) == 0 && cfg.DiscardUntil == nil {
-		return discardOrders{}
+	o := discardOrders{
+		keys: map[Escaped]bool{}, versions: map[Version]bool{}, decided: map[Version]bool{}, ofSnapshots: map[Version]bool{}, rows: map[Version]DeadLetter{},
+		until: cfg.DiscardUntil, given: cfg.ordered,
 	}
-	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, ofSnapshots: map[Version]bool{}, rows: map[Version]DeadLetter{}, until: cfg.DiscardUntil, given: cfg.ordered}
 	for _, text := range cfg.Discard {
 		o.keys[keyNamed(text)] = true // A key may itself end as a timestamp does.
 		if v, ok := versionNamed(text); ok {
@@ -56,6 +58,12 @@ func discardOrdersOf(cfg Config) discardOrders {
 	}
 	o.named = maps.Clone(o.versions)
 	return o
+}
+
+// String gives KEY@TS, as versionNamed reads it.
+func (v Version) String() string {
+	key, _ := Escaped(v.Key).MarshalText() // It never fails.
+	return fmt.Sprintf("%s@%d", key, uint64(v.TS))
 }
 
 // versionNamed reads KEY@TS.
@@ -78,6 +86,8 @@ func keyNamed(text string) Escaped {
 	return key
 }
 
+func (o discardOrders) decide(v Version) { o.versions[v], o.decided[v] = true, true }
+
 // cover reports whether an order applies to a change that has been refused.
 func (o discardOrders) cover(l DeadLetter) bool {
 	return o.keys[l.Key] && (o.given == nil || l.TS <= *o.given) || o.versions[l.version()] || o.until != nil && l.TS <= *o.until
@@ -94,22 +104,44 @@ func (o discardOrders) lastRows() map[string]client.Timestamp {
 
 const noSuchVersion = "the key has no such version; nothing has been changed: give the ts that the sink's log has, to the last digit, or leave that order out"
 
-// traceOrders checks the discards that the user repeats for a restored destination, and returns its Readded. A
+// liesAhead reports whether a version may still be offered to the destination, or a version that a row stands for.
+func (d *discards) liesAhead(p Progress, v Version) bool {
+	t := d.needs.Tables.Lookup([]byte(v.Key))
+	return v.TS > p.Checkpoint || t != nil && p.Unanswered(t.Name) ||
+		slices.ContainsFunc(p.Letters, func(l DeadLetter) bool { return l.version() == v || d.standsFor(p, v, l) })
+}
+
+// standsFor reports whether the order for a row of a lost snapshot covers a dead letter. Such a letter has waited for its correction.
+func (d *discards) standsFor(p Progress, row Version, l DeadLetter) bool {
+	return d.orders.ofSnapshots[row] && string(l.Key) == row.Key && l.TS <= row.TS && !l.Delete && slices.Contains(p.Readded, l.Table)
+}
+
+// traceOrders takes up the discards that a restored destination must repeat, and returns its Readded. A
 // snapshot's row has the snapshot's timestamp, and a table that was added since the backup will be loaded at another
 // one. So an order for such a row is extended to the key's versions up to then, none of which had counted.
-func (d *discards) traceOrders(ctx context.Context, p Progress) (readded []string, _ error) {
+func (d *discards) traceOrders(ctx context.Context, p Progress, repeated []Version) (readded []string, _ error) {
+	if len(repeated) == 0 {
+		return p.Readded, nil
+	}
+	d.repeats = true
 	for _, t := range d.needs.Tables.Tables {
 		if _, begun := p.Since[t.Name]; !begun || slices.Contains(p.Readded, t.Name) {
 			readded = append(readded, t.Name)
 		}
 	}
 	lastRow := d.orders.lastRows()
-	for _, v := range slices.Collect(maps.Keys(d.orders.versions)) {
+	for _, v := range repeated {
+		d.orders.decide(v)
+		for _, l := range p.Letters {
+			if d.standsFor(p, v, l) {
+				d.orders.decide(l.version())
+			}
+		}
 		t := d.needs.Tables.Lookup([]byte(v.Key))
 		if t == nil || !d.cfg.Keys.Partition.Contains([]byte(v.Key)) || v.TS == p.Checkpoint {
 			continue
 		}
-		if v.TS > d.asOf {
+		if v.TS > d.asOf && !d.kept.has(v) {
 			return nil, fmt.Errorf("the order to discard the key %q at %s lies in the future, so %s", v.Key, v.TS, noSuchVersion)
 		}
 		// The progress knows the timestamps of its own snapshots. That of one which it has lost cannot be told from a mistyped one.
@@ -121,6 +153,9 @@ func (d *discards) traceOrders(ctx context.Context, p Progress) (readded []strin
 			continue
 		}
 		if isReadded && !isRow && v.TS < lastRow[v.Key] { // The row's order covers it. An earlier restore has logged it by itself.
+			continue
+		}
+		if d.kept.has(v) && (!isReadded || !isRow && v.TS > p.Checkpoint) { // It is not mistyped, though a restore of the cluster may have lost its version.
 			continue
 		}
 		from := min(max(v.TS, 1)-1, p.Checkpoint)
@@ -149,9 +184,9 @@ func (d *discards) traceOrder(ctx context.Context, v Version, from client.Timest
 		return nil
 	case isReadded && !isRow && !wasRead && last == v.TS && v.TS < checkpoint:
 		return errors.New("the destination has passed that change without its table, whose snapshot would lack the key's version before it; nothing has been changed: " +
-			"restore the backup again, and give its first start the newest tables file; or make the order --discard-row, if the key may have no row until its correction")
+			"restore the backup again, and give its first start the newest tables file; or give --discard-row " + v.String() + ", if the key may have no row until its correction")
 	case isReadded && (isRow || last == v.TS && v.TS < checkpoint): // The new snapshot has the key's version at the checkpoint.
-	case last == v.TS:
+	case last == v.TS, d.kept.has(v):
 		return nil
 	case isReadded:
 		return errors.New(noSuchVersion + "; only if it was a row of its table's snapshot, as row=true says there, make it --discard-row, which gives up the key's earlier versions too")
@@ -165,7 +200,8 @@ func (d *discards) traceOrder(ctx context.Context, v Version, from client.Timest
 	row := DeadLetter{Key: Escaped(v.Key), TS: v.TS, ValueHash: hashValue(value)}
 	for _, c := range append(changes, client.Change{TS: checkpoint}) {
 		if earlier := (Version{v.Key, c.TS}); !c.Delete {
-			d.orders.versions[earlier], d.orders.rows[earlier] = true, row
+			d.orders.decide(earlier)
+			d.orders.rows[earlier] = row
 		}
 	}
 	return nil

@@ -1,12 +1,13 @@
 package sink
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // refusesResend runs a sink that records no loss, as an earlier release did. It then orders a resend in a cluster that tells of one up to recovered.
@@ -40,11 +41,47 @@ func TestALogIsNotSentATableAgainAfterALossThatAnEarlierReleaseAccepted(t *testi
 	}
 }
 
+// A forgetfulFeed may have forgotten a loss up to some time. Nil stands for a node that does not say.
+type forgetfulFeed struct {
+	*scriptedFeed
+	unknown *client.Timestamp
+}
+
+func (f forgetfulFeed) RecoveriesUnknown(context.Context) (*client.Timestamp, error) {
+	return f.unknown, nil
+}
+
 func TestALogIsNotSentATableAgainAfterALossThatNobodyRemembers(t *testing.T) {
-	if knownbug.Expected(t, "A sink cannot learn of a loss of ranges that it accepted under `d2c6d7c4` if the cluster has forgotten it too", "the resend is not refused") {
-		return
-	}
-	if !refusesResend(t, recordingMemory{appends: true}, 0) {
-		t.Error("the resend is not refused")
+	for name, c := range map[string]struct {
+		unknown          []*client.Timestamp // What the cluster says at each start after the first.
+		earlier, refused bool
+	}{
+		"forgotten amid its changes":      {[]*client.Timestamp{new(first + 1)}, true, true},
+		"forgotten after its checkpoint":  {[]*client.Timestamp{new(last + 9)}, true, true},
+		"first told by a later node":      {[]*client.Timestamp{nil, new(last)}, true, true},
+		"forgotten before it began":       {[]*client.Timestamp{new(first)}, true, false},
+		"forgotten after its upgrade":     {[]*client.Timestamp{new(first), new(last)}, true, false},
+		"begun by a release that records": {[]*client.Timestamp{new(last)}, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, cfg, m := &scriptedFeed{}, testConfig(), recordingMemory{memory: &memory{fails: never}, appends: true}
+			err := run(t.Context(), f, f.read, m, cfg)
+			if c.earlier {
+				m.progress.KnowsLosses = false
+			}
+			for _, unknown := range c.unknown {
+				err = errors.Join(err, run(t.Context(), forgetfulFeed{f, unknown}, f.read, m, cfg))
+			}
+			if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			cfg.Resend = []string{"test"}
+			if err = run(t.Context(), f, f.read, m, cfg); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "or an earlier release may have") {
+				t.Errorf("%s: the resend ends with %v", name, err)
+			}
+			if cfg.Resend = nil; run(t.Context(), f, f.read, m, cfg) != nil {
+				t.Errorf("%s: the sink does not go on without the resend", name)
+			}
+		})
 	}
 }

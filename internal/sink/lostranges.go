@@ -32,13 +32,34 @@ func (p Progress) withPassedLoss(until client.Timestamp) Progress {
 	return p
 }
 
+// doubtUnrecorded is for a progress that an earlier release has written. If the cluster may have forgotten a loss since the
+// sink began, nobody can know whether that release went on across one. So the sink takes it that it did.
+func (r *runner) doubtUnrecorded(ctx context.Context, p Progress) (Progress, error) {
+	if p.KnowsLosses {
+		return p, nil
+	}
+	unknown, err := r.source.RecoveriesUnknown(ctx)
+	if err != nil {
+		return p, Fatal(err)
+	}
+	if p.KnowsLosses = unknown != nil; p.KnowsLosses {
+		known := p.LostRanges
+		if p = p.withPassedLoss(min(*unknown, p.Checkpoint)); p.LostRanges != known {
+			r.cfg.Log.Warn("an earlier release began this destination, and the cluster no longer knows whether it has lost ranges since; the sink goes on as after such a loss")
+		}
+	}
+	return p, nil
+}
+
 // noteLostRanges records in p that the sink has gone on across such a loss, or is about to.
 func (r *runner) noteLostRanges(ctx context.Context, w Writer, p Progress) (Progress, error) {
 	recovered, err := r.source.Recovered(ctx)
 	if err != nil {
 		return p, Fatal(err)
 	}
-	p = p.withPassedLoss(recovered)
+	if p, err = r.doubtUnrecorded(ctx, p.withPassedLoss(recovered)); err != nil {
+		return p, err
+	}
 	losses, err := r.source.AcceptedLosses(ctx, p.Checkpoint, p.Checkpoint+1, r.cfg.Keys)
 	if err != nil && !isBelowHorizon(err, p.Checkpoint) { // The feed will say so.
 		return p, Fatal(err)
@@ -116,7 +137,7 @@ func (ld *loads) checkResendable(p Progress, fills bool) error {
 	}
 	for _, table := range p.Outlived {
 		if resends(p.adopt(ld.schema, fills, ld.resends()), table) > resends(p, table) {
-			return Fatal(fmt.Errorf("the table %s cannot be sent again, because this sink has accepted a loss of ranges: the store's rows may differ from "+
+			return Fatal(fmt.Errorf("the table %s cannot be sent again, because this sink has accepted a loss of ranges, or an earlier release may have: the store's rows may differ from "+
 				"those that the destination has recorded. No row has been changed. Start the sink without --resend and with its earlier tables file, and it goes on. "+
 				"To mend rows, restore the destination from a backup; to have other columns or the store's rows, start a sink with a new --name and destination", table))
 		}

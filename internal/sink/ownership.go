@@ -103,7 +103,7 @@ func (o *ownership) claim(ctx context.Context, w Writer, p Progress, commit comm
 func (o *ownership) secureName(ctx context.Context, w Writer, p Progress, copied bool, commit commitFunc) (_ Progress, err error) {
 	if copied {
 		o.cfg.Log.Warn("a later sink of this name writes to a copy of this destination; this one keeps the name, and that one will be refused")
-		p.Formerly, p.Destination = p.Destination, rand.Text()
+		p.Origin, p.Formerly, p.Destination = p.origin(), p.Destination, rand.Text()
 		if o.needs.Numbered { // It gets here only if the cluster has just forgotten the other. See numberGuard.
 			p.Renumbered++
 		}

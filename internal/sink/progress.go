@@ -36,18 +36,16 @@ type Progress struct {
 	Destination string `json:"destination"`
 	// Formerly is the id that the destination had until it was found to have been copied. It is kept until the cluster has the new id.
 	Formerly string `json:"formerly,omitempty"`
+	// Origin is the first id that it had, if that is no longer Destination.
+	Origin string `json:"origin,omitempty"`
 	// Discarded is when a commit last gave a change up. The cluster keeps it too, and so knows a backup from before.
 	Discarded client.Timestamp `json:"discarded,omitempty"`
-	// GivenUp counts the versions that were given up by then, with those of Repeating, and GivenUpDigest says which. An earlier release has recorded neither.
-	GivenUp       uint64 `json:"given_up,omitempty"`
+	// GivenUpDigest stands for the discards from before the cluster kept them, if an earlier release has recorded it. It is only read.
 	GivenUpDigest []byte `json:"given_up_digest,omitempty"`
-	// Repeating has, as KEY@TS, the discards that the destination has lost in a restore, and has yet to make again.
+	// Repeating has, as KEY@TS, the discards that the user has named after a restore, and that it has yet to make again.
 	Repeating []string `json:"repeating,omitempty"`
 	// Renumbered rises when a destination with Needs.Numbered must begin a new sequence of numbers.
 	Renumbered uint64 `json:"renumbered,omitempty"`
-	// Unlogged identifies, by their CorrectedBy, discards that are committed but may not have been
-	// printed for the operator. After a crash, the sink prints them again.
-	Unlogged client.Timestamp `json:"unlogged,omitempty"`
 	// CorrectedBy is a time above the checkpoint by which the store had corrected what was given up, and
 	// CorrectedIn is its history. A restore may lose those corrections alone.
 	CorrectedBy client.Timestamp `json:"corrected_by,omitempty"`
@@ -67,12 +65,14 @@ type Progress struct {
 	// Unswept lists the tables under whose prefixes a build of the earlier format may have skipped keys
 	// without making dead letters of them. A resend takes a table off the list.
 	Unswept []string `json:"unswept,omitempty"`
-	// Readded lists the tables that a restored backup lacked when the sink was started with --discards-repeated.
+	// Readded lists the tables that a restored backup lacked when the sink found discards to repeat.
 	Readded []string `json:"readded,omitempty"`
 	// Outlived lists the tables that were copied on across a loss of ranges. They may have changes that the store has lost.
 	Outlived []string `json:"outlived,omitempty"`
 	// LostRanges is the last such loss.
 	LostRanges *RangeLoss `json:"lost_ranges,omitempty"`
+	// KnowsLosses says that those two account for every loss since Start. An earlier release may have passed one without a record.
+	KnowsLosses bool `json:"knows_losses,omitempty"`
 	// Blank lists the tables that were added, and have had no row or change yet.
 	Blank []string `json:"blank,omitempty"`
 	// Empty is the same for the tables of the first file. Those of a progress that has not recorded it count as having rows.

@@ -112,7 +112,6 @@ func (r *reporter) noteProgress(p Progress, siblings []client.SinkReport) {
 	}
 	r.report.Destination, r.report.DeadLetters = p.Destination, new(uint64(len(p.Letters)))
 	r.report.Formerly, r.report.Started, r.report.Discarded = p.Formerly, p.OwnerStarted, &p.Discarded
-	r.report.GivenUp, r.report.Discards = &p.GivenUp, p.discards()
 	r.report.Siblings, r.report.LoadBegan = siblings, &cmp.Or(p.LoadPlace, &LoadPlace{}).TS
 }
 
@@ -151,7 +150,7 @@ func (r *reporter) isAnothers(ctx context.Context, name string, p Progress) bool
 func (r *reporter) askAsOwner(ctx context.Context, setBack map[string]client.Timestamp) error {
 	question := r.current()
 	question.Process, question.Length, question.Commit, question.SetBack = "", nil, nil, setBack
-	question.Discarded, question.GivenUp, question.Discards = nil, nil, nil
+	question.Discarded = nil
 	if isNameTaken(r.deliver(ctx, question)) && r.isOf(question.Destination) {
 		return &nameTakenError{name: r.cfg.Name}
 	}

@@ -101,7 +101,7 @@ func (p Progress) withRequirements() Progress {
 // mayRoll reports whether the checkpoint may move during p's first load. It must stay for a load that is to follow,
 // whose rows are as of then. So it must for rows that are sent again or whose discards are repeated, which destinations match by it.
 func (j *job) mayRoll(p Progress) bool {
-	return len(p.Loads) == 1 && !p.Resending() && !p.loadsInKeyOrder() && j.cfg.DiscardsRepeated == nil &&
+	return len(p.Loads) == 1 && !p.Resending() && !p.loadsInKeyOrder() && !j.repeats &&
 		!slices.ContainsFunc(p.Readded, p.Unanswered)
 }
 

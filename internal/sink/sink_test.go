@@ -45,6 +45,14 @@ func (*scriptedFeed) Now(context.Context) (client.Timestamp, error) { return fir
 
 func (*scriptedFeed) Recovered(context.Context) (client.Timestamp, error) { return 0, nil }
 
+func (*scriptedFeed) RecoveriesUnknown(context.Context) (*client.Timestamp, error) {
+	return new(client.Timestamp), nil
+}
+
+func (*scriptedFeed) SinkOrders(context.Context, client.SinkOrdersRequest) (client.SinkOrders, error) {
+	return client.SinkOrders{}, nil
+}
+
 func (*scriptedFeed) AcceptedLosses(context.Context, client.Timestamp, client.Timestamp, client.Keys) ([]client.Loss, error) {
 	return nil, nil
 }

@@ -23,6 +23,8 @@ type Feed interface {
 	Audit(ctx context.Context, from, until client.Timestamp, keys client.Keys) (client.Sum, error)
 	AcceptedLosses(ctx context.Context, from, until client.Timestamp, keys client.Keys) ([]client.Loss, error)
 	Recovered(ctx context.Context) (client.Timestamp, error)
+	RecoveriesUnknown(ctx context.Context) (*client.Timestamp, error)
+	SinkOrders(ctx context.Context, r client.SinkOrdersRequest) (client.SinkOrders, error)
 	ReportSink(ctx context.Context, r client.SinkReport) error
 }
 

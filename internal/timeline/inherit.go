@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -48,6 +49,18 @@ func (l Lineage) SinksUnknown() timestamp.TS {
 		if ts == 0 && a.BackupTs == 0 {
 			ts = secondOf(a.NextTimeline)
 		}
+	}
+	return ts
+}
+
+// RecoveriesUnknown returns up to when the cluster may have forgotten a loss of ranges, or 0. It drops the old losses
+// when it declares another, and does not inherit those from before its backup.
+func (l Lineage) RecoveriesUnknown() (ts timestamp.TS) {
+	for _, loss := range l.GetLosses() {
+		ts = max(ts, timestamp.TS(loss.Until))
+	}
+	for _, a := range l.GetAncestors() {
+		ts = max(ts, secondOf(a.NextTimeline).Add(time.Second))
 	}
 	return ts
 }

@@ -60,3 +60,17 @@ func TestAClusterThatAnEarlierReleaseRestoredKnowsThatItLacksTheIDs(t *testing.T
 		}
 	}
 }
+
+func TestAClusterKnowsUpToWhenItMayHaveForgottenALoss(t *testing.T) {
+	const minute = 60
+	promoted := timestamp.TS(0).Add(minute * time.Second)
+	if got := (Lineage{}).RecoveriesUnknown(); got != 0 {
+		t.Errorf("a cluster without a past doubts up to %d", got)
+	}
+	if got := (Lineage{}).Lose(&pb.Loss{Until: 10, OfRanges: true}, 0).Lose(&pb.Loss{From: 20, Until: 30}, 15); got.Recovered() != 0 || got.RecoveriesUnknown() < 10 {
+		t.Errorf("after a later loss it has %v", got)
+	}
+	if got := (Lineage{}).Descend(&pb.Ancestor{ClusterId: 1, NextTimeline: minute << 32}, 2).RecoveriesUnknown(); got < promoted {
+		t.Errorf("after a switchover at %d it doubts only up to %d", promoted, got)
+	}
+}

@@ -15,3 +15,5 @@
 **Cost.** One more field in the reports, from cluster version 3. Whoever means to let a version count must give `--discards-omitted`.
 
 **Test.** `TestNoDiscardIsLeftOutUnnoticedAfterARestore`.
+
+**Replaced.** [The cluster now keeps the discards themselves](../the-cluster-keeps-the-discards.md). `--discards-omitted` is gone, and the tests are in `integration/kept_discards_test.go`.

@@ -23,3 +23,6 @@ Nor does it help that the topics have all that the cluster has: their readers ma
 In the other, billing first moves to a copy of its database, which refuses that version. The key is corrected, the version is discarded, and the period is billed without it. Then the cluster and the copy are lost.
 The location and the first database have the same bytes in both worlds, whatever we add to the log or to the progress. To go on is right in the first, and changes a closed bill in the second.
 So the question stays, as a step of the restore. To put the discards into the log would only make the second world rarer.
+
+**Fixed later.** That argument assumes that a period can close on a discard which the log lacks. [The close now waits for the log](../the-cluster-keeps-the-discards.md), so the second world is gone, and only a cluster without such a log asks.
+The test is `TestANewClusterRepeatsEveryDiscardOnWhichAPeriodHasClosed`.

@@ -12,7 +12,8 @@
 
 **Cost.** One call for each connection. A table is doubted even if it was loaded again under the earlier release.
 
-**Still open.** A cluster forgets a loss below its horizon when it declares another, and one from before the backup when it is restored or switched over. If that came before the sink's first start with this release, neither side has a record.
-The two then store the same as a pair that never lost a range, so any rule that refused one would refuse both, for good. `TestALogIsNotSentATableAgainAfterALossThatNobodyRemembers` shows that.
+**When the cluster has forgotten it too.** A cluster forgets a loss below its horizon when it declares another, and one from before the backup when it is restored or switched over. If that came before the sink's first start with this release, neither side has a record.
+The two then store the same as a pair that never lost a range, so any rule that refuses one refuses both. We now do. The cluster says up to when it may have forgotten a loss, and the progress records that it has been held to that once.
+So the cost falls only on destinations that an earlier release began, in a cluster that has had such an event since: no resend in a ledger or a log, and `--delete-unmatched` for a webhook with a `where`. `TestALogIsNotSentATableAgainAfterALossThatNobodyRemembers` has the cases.
 
 **Tests.** `TestALogIsNotSentATableAgainAfterALossThatAnEarlierReleaseAccepted`, and the end of `TestALedgerWaitsForACorrectionThatARecoveryHasLost`.

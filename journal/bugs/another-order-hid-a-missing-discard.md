@@ -17,3 +17,5 @@ Refusing every ledger whose name was deleted would stop those that never discard
 **What nothing can check.** A discard that the cluster has lost in a disaster of its own, or never heard of, has no record but the log. The sink [stops and asks](a-restored-cluster-refused-an-untouched-ledger.md), and then takes the operator's word. With `--discards-omitted` it can only count.
 
 **Tests.** `TestAnotherOrderDoesNotMakeUpForADiscardThatIsLeftOut`, `TestTheDiscardsOfAnEarlierReleaseAreNotLeftOutEither`, `TestOrdersPassOnlyIfTheyHaveEveryLostDiscard` and `TestNoNumberOfDeletionsLetsABackupFromBeforeADiscardPass`.
+
+**Replaced.** [The cluster now keeps the discards themselves](../the-cluster-keeps-the-discards.md). `--discards-omitted` is gone, and the tests are in `integration/kept_discards_test.go`.

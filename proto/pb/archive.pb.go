@@ -370,7 +370,9 @@ type ArchiveOrigin struct {
 	// A descendant refuses a destination that is shorter.
 	Lengths *SinkLengths `protobuf:"bytes,20,opt,name=lengths,proto3" json:"lengths,omitempty"`
 	// A complete backup and a demotion have this, from cluster version 3 on.
-	Imports       *ArchiveImports `protobuf:"bytes,21,opt,name=imports,proto3" json:"imports,omitempty"`
+	Imports *ArchiveImports `protobuf:"bytes,21,opt,name=imports,proto3" json:"imports,omitempty"`
+	// From cluster version 4 on.
+	SinkRecords   *CarriedSinkRecords `protobuf:"bytes,22,opt,name=sink_records,json=sinkRecords,proto3" json:"sink_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *ArchiveOrigin) GetLengths() *SinkLengths {
 func (x *ArchiveOrigin) GetImports() *ArchiveImports {
 	if x != nil {
 		return x.Imports
+	}
+	return nil
+}
+
+func (x *ArchiveOrigin) GetSinkRecords() *CarriedSinkRecords {
+	if x != nil {
+		return x.SinkRecords
 	}
 	return nil
 }
@@ -755,7 +764,9 @@ type ArchiveSegment struct {
 	// The cluster's timelines up to that of the history. Only a process's first segment in a timeline has them.
 	Timelines []*TimelineStart `protobuf:"bytes,30,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	// These come with the ids, and are from after until.
-	Lengths       *SinkLengths `protobuf:"bytes,21,opt,name=lengths,proto3" json:"lengths,omitempty"`
+	Lengths *SinkLengths `protobuf:"bytes,21,opt,name=lengths,proto3" json:"lengths,omitempty"`
+	// Partition 0 has this from cluster version 4 on, if until lies above from and control has answered.
+	SinkRecords   *CarriedSinkRecords `protobuf:"bytes,22,opt,name=sink_records,json=sinkRecords,proto3" json:"sink_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +878,13 @@ func (x *ArchiveSegment) GetLengths() *SinkLengths {
 	return nil
 }
 
+func (x *ArchiveSegment) GetSinkRecords() *CarriedSinkRecords {
+	if x != nil {
+		return x.SinkRecords
+	}
+	return nil
+}
+
 // ArchiveChanges is a run of a segment's changes. It may begin and end inside a transaction.
 type ArchiveChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -964,7 +982,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
 	"\x03sum\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\"?\n" +
 	"\fArchiveIndex\x12/\n" +
-	"\x05spans\x18\x01 \x03(\v2\x19.rangefeed.v1.ArchiveRowsR\x05spans\"\xf7\x02\n" +
+	"\x05spans\x18\x01 \x03(\v2\x19.rangefeed.v1.ArchiveRowsR\x05spans\"\xbc\x03\n" +
 	"\rArchiveOrigin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x124\n" +
@@ -973,7 +991,8 @@ const file_archive_proto_rawDesc = "" +
 	"\alineage\x18\x05 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x126\n" +
 	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\x123\n" +
 	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\x126\n" +
-	"\aimports\x18\x15 \x01(\v2\x1c.rangefeed.v1.ArchiveImportsR\aimports\"\xb9\x01\n" +
+	"\aimports\x18\x15 \x01(\v2\x1c.rangefeed.v1.ArchiveImportsR\aimports\x12C\n" +
+	"\fsink_records\x18\x16 \x01(\v2 .rangefeed.v1.CarriedSinkRecordsR\vsinkRecords\"\xb9\x01\n" +
 	"\x0eArchiveCarried\x12-\n" +
 	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12*\n" +
 	"\x03ids\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x18\n" +
@@ -993,7 +1012,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x03sum\x18\x03 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12*\n" +
-	"\x03ids\x18\x06 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\x9c\x03\n" +
+	"\x03ids\x18\x06 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\"\xe1\x03\n" +
 	"\x0eArchiveSegment\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +
@@ -1007,7 +1026,8 @@ const file_archive_proto_rawDesc = "" +
 	"\bprogress\x18\b \x01(\fR\bprogress\x12*\n" +
 	"\x03ids\x18\x14 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x129\n" +
 	"\ttimelines\x18\x1e \x03(\v2\x1b.rangefeed.v1.TimelineStartR\ttimelines\x123\n" +
-	"\alengths\x18\x15 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\"\x94\x01\n" +
+	"\alengths\x18\x15 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\x12C\n" +
+	"\fsink_records\x18\x16 \x01(\v2 .rangefeed.v1.CarriedSinkRecordsR\vsinkRecords\"\x94\x01\n" +
 	"\x0eArchiveChanges\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefeed.v1.ArchiveRefR\x04file\x12*\n" +
 	"\x03sum\x18\x02 \x01(\v2\x18.rangefeed.v1.ArchiveSumR\x03sum\x12\x14\n" +
@@ -1028,27 +1048,28 @@ func file_archive_proto_rawDescGZIP() []byte {
 
 var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_archive_proto_goTypes = []any{
-	(*ArchiveOwner)(nil),    // 0: rangefeed.v1.ArchiveOwner
-	(*ArchiveData)(nil),     // 1: rangefeed.v1.ArchiveData
-	(*ArchiveRef)(nil),      // 2: rangefeed.v1.ArchiveRef
-	(*ArchiveSum)(nil),      // 3: rangefeed.v1.ArchiveSum
-	(*ArchiveRows)(nil),     // 4: rangefeed.v1.ArchiveRows
-	(*ArchiveIndex)(nil),    // 5: rangefeed.v1.ArchiveIndex
-	(*ArchiveOrigin)(nil),   // 6: rangefeed.v1.ArchiveOrigin
-	(*ArchiveCarried)(nil),  // 7: rangefeed.v1.ArchiveCarried
-	(*ArchiveIDs)(nil),      // 8: rangefeed.v1.ArchiveIDs
-	(*ArchiveIDFile)(nil),   // 9: rangefeed.v1.ArchiveIDFile
-	(*ArchiveManifest)(nil), // 10: rangefeed.v1.ArchiveManifest
-	(*ArchiveSegment)(nil),  // 11: rangefeed.v1.ArchiveSegment
-	(*ArchiveChanges)(nil),  // 12: rangefeed.v1.ArchiveChanges
-	(*Timeline)(nil),        // 13: rangefeed.v1.Timeline
-	(*Hold)(nil),            // 14: rangefeed.v1.Hold
-	(*Lineage)(nil),         // 15: rangefeed.v1.Lineage
-	(*SinkLengths)(nil),     // 16: rangefeed.v1.SinkLengths
-	(*ArchiveImports)(nil),  // 17: rangefeed.v1.ArchiveImports
-	(*SinkEntry)(nil),       // 18: rangefeed.v1.SinkEntry
-	(*SinkReport)(nil),      // 19: rangefeed.v1.SinkReport
-	(*TimelineStart)(nil),   // 20: rangefeed.v1.TimelineStart
+	(*ArchiveOwner)(nil),       // 0: rangefeed.v1.ArchiveOwner
+	(*ArchiveData)(nil),        // 1: rangefeed.v1.ArchiveData
+	(*ArchiveRef)(nil),         // 2: rangefeed.v1.ArchiveRef
+	(*ArchiveSum)(nil),         // 3: rangefeed.v1.ArchiveSum
+	(*ArchiveRows)(nil),        // 4: rangefeed.v1.ArchiveRows
+	(*ArchiveIndex)(nil),       // 5: rangefeed.v1.ArchiveIndex
+	(*ArchiveOrigin)(nil),      // 6: rangefeed.v1.ArchiveOrigin
+	(*ArchiveCarried)(nil),     // 7: rangefeed.v1.ArchiveCarried
+	(*ArchiveIDs)(nil),         // 8: rangefeed.v1.ArchiveIDs
+	(*ArchiveIDFile)(nil),      // 9: rangefeed.v1.ArchiveIDFile
+	(*ArchiveManifest)(nil),    // 10: rangefeed.v1.ArchiveManifest
+	(*ArchiveSegment)(nil),     // 11: rangefeed.v1.ArchiveSegment
+	(*ArchiveChanges)(nil),     // 12: rangefeed.v1.ArchiveChanges
+	(*Timeline)(nil),           // 13: rangefeed.v1.Timeline
+	(*Hold)(nil),               // 14: rangefeed.v1.Hold
+	(*Lineage)(nil),            // 15: rangefeed.v1.Lineage
+	(*SinkLengths)(nil),        // 16: rangefeed.v1.SinkLengths
+	(*ArchiveImports)(nil),     // 17: rangefeed.v1.ArchiveImports
+	(*CarriedSinkRecords)(nil), // 18: rangefeed.v1.CarriedSinkRecords
+	(*SinkEntry)(nil),          // 19: rangefeed.v1.SinkEntry
+	(*SinkReport)(nil),         // 20: rangefeed.v1.SinkReport
+	(*TimelineStart)(nil),      // 21: rangefeed.v1.TimelineStart
 }
 var file_archive_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ArchiveRows.file:type_name -> rangefeed.v1.ArchiveRef
@@ -1060,27 +1081,29 @@ var file_archive_proto_depIdxs = []int32{
 	7,  // 6: rangefeed.v1.ArchiveOrigin.carried:type_name -> rangefeed.v1.ArchiveCarried
 	16, // 7: rangefeed.v1.ArchiveOrigin.lengths:type_name -> rangefeed.v1.SinkLengths
 	17, // 8: rangefeed.v1.ArchiveOrigin.imports:type_name -> rangefeed.v1.ArchiveImports
-	18, // 9: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
-	8,  // 10: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
-	19, // 11: rangefeed.v1.ArchiveCarried.deleted:type_name -> rangefeed.v1.SinkReport
-	9,  // 12: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
-	2,  // 13: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 14: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
-	6,  // 15: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	2,  // 16: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 17: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
-	8,  // 18: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
-	12, // 19: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
-	8,  // 20: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
-	20, // 21: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
-	16, // 22: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
-	2,  // 23: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 24: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 9: rangefeed.v1.ArchiveOrigin.sink_records:type_name -> rangefeed.v1.CarriedSinkRecords
+	19, // 10: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
+	8,  // 11: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
+	20, // 12: rangefeed.v1.ArchiveCarried.deleted:type_name -> rangefeed.v1.SinkReport
+	9,  // 13: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
+	2,  // 14: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 15: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
+	6,  // 16: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	2,  // 17: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 18: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
+	8,  // 19: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
+	12, // 20: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
+	8,  // 21: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
+	21, // 22: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
+	16, // 23: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
+	18, // 24: rangefeed.v1.ArchiveSegment.sink_records:type_name -> rangefeed.v1.CarriedSinkRecords
+	2,  // 25: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 26: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

@@ -21,20 +21,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Timestamps_FullMethodName    = "/rangefeed.v1.Control/Timestamps"
-	Control_Join_FullMethodName          = "/rangefeed.v1.Control/Join"
-	Control_RecordStarts_FullMethodName  = "/rangefeed.v1.Control/RecordStarts"
-	Control_Part_FullMethodName          = "/rangefeed.v1.Control/Part"
-	Control_Attend_FullMethodName        = "/rangefeed.v1.Control/Attend"
-	Control_ListRanges_FullMethodName    = "/rangefeed.v1.Control/ListRanges"
-	Control_LocateKeys_FullMethodName    = "/rangefeed.v1.Control/LocateKeys"
-	Control_NameRanges_FullMethodName    = "/rangefeed.v1.Control/NameRanges"
-	Control_CheckReplicas_FullMethodName = "/rangefeed.v1.Control/CheckReplicas"
-	Control_GetHorizon_FullMethodName    = "/rangefeed.v1.Control/GetHorizon"
-	Control_AckHold_FullMethodName       = "/rangefeed.v1.Control/AckHold"
-	Control_ListHolds_FullMethodName     = "/rangefeed.v1.Control/ListHolds"
-	Control_DeleteHold_FullMethodName    = "/rangefeed.v1.Control/DeleteHold"
-	Control_ReportSink_FullMethodName    = "/rangefeed.v1.Control/ReportSink"
+	Control_Timestamps_FullMethodName      = "/rangefeed.v1.Control/Timestamps"
+	Control_Join_FullMethodName            = "/rangefeed.v1.Control/Join"
+	Control_RecordStarts_FullMethodName    = "/rangefeed.v1.Control/RecordStarts"
+	Control_Part_FullMethodName            = "/rangefeed.v1.Control/Part"
+	Control_Attend_FullMethodName          = "/rangefeed.v1.Control/Attend"
+	Control_ListRanges_FullMethodName      = "/rangefeed.v1.Control/ListRanges"
+	Control_LocateKeys_FullMethodName      = "/rangefeed.v1.Control/LocateKeys"
+	Control_NameRanges_FullMethodName      = "/rangefeed.v1.Control/NameRanges"
+	Control_CheckReplicas_FullMethodName   = "/rangefeed.v1.Control/CheckReplicas"
+	Control_GetHorizon_FullMethodName      = "/rangefeed.v1.Control/GetHorizon"
+	Control_AckHold_FullMethodName         = "/rangefeed.v1.Control/AckHold"
+	Control_ListHolds_FullMethodName       = "/rangefeed.v1.Control/ListHolds"
+	Control_DeleteHold_FullMethodName      = "/rangefeed.v1.Control/DeleteHold"
+	Control_ReportSink_FullMethodName      = "/rangefeed.v1.Control/ReportSink"
+	Control_SinkOrders_FullMethodName      = "/rangefeed.v1.Control/SinkOrders"
+	Control_SaveSinkRecords_FullMethodName = "/rangefeed.v1.Control/SaveSinkRecords"
 )
 
 // ControlClient is the client API for Control service.
@@ -73,6 +75,8 @@ type ControlClient interface {
 	// DeleteHold also forgets the sink of that name.
 	DeleteHold(ctx context.Context, in *DeleteHoldRequest, opts ...grpc.CallOption) (*DeleteHoldResponse, error)
 	ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error)
+	SinkOrders(ctx context.Context, in *SinkOrdersRequest, opts ...grpc.CallOption) (*SinkOrdersResponse, error)
+	SaveSinkRecords(ctx context.Context, in *SaveSinkRecordsRequest, opts ...grpc.CallOption) (*CarriedSinkRecords, error)
 }
 
 type controlClient struct {
@@ -229,6 +233,26 @@ func (c *controlClient) ReportSink(ctx context.Context, in *SinkReport, opts ...
 	return out, nil
 }
 
+func (c *controlClient) SinkOrders(ctx context.Context, in *SinkOrdersRequest, opts ...grpc.CallOption) (*SinkOrdersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SinkOrdersResponse)
+	err := c.cc.Invoke(ctx, Control_SinkOrders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) SaveSinkRecords(ctx context.Context, in *SaveSinkRecordsRequest, opts ...grpc.CallOption) (*CarriedSinkRecords, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CarriedSinkRecords)
+	err := c.cc.Invoke(ctx, Control_SaveSinkRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -265,6 +289,8 @@ type ControlServer interface {
 	// DeleteHold also forgets the sink of that name.
 	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
 	ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error)
+	SinkOrders(context.Context, *SinkOrdersRequest) (*SinkOrdersResponse, error)
+	SaveSinkRecords(context.Context, *SaveSinkRecordsRequest) (*CarriedSinkRecords, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -316,6 +342,12 @@ func (UnimplementedControlServer) DeleteHold(context.Context, *DeleteHoldRequest
 }
 func (UnimplementedControlServer) ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ReportSink not implemented")
+}
+func (UnimplementedControlServer) SinkOrders(context.Context, *SinkOrdersRequest) (*SinkOrdersResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method SinkOrders not implemented")
+}
+func (UnimplementedControlServer) SaveSinkRecords(context.Context, *SaveSinkRecordsRequest) (*CarriedSinkRecords, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method SaveSinkRecords not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -568,6 +600,42 @@ func _Control_ReportSink_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_SinkOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SinkOrdersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).SinkOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_SinkOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).SinkOrders(ctx, req.(*SinkOrdersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_SaveSinkRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SaveSinkRecordsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).SaveSinkRecords(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_SaveSinkRecords_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).SaveSinkRecords(ctx, req.(*SaveSinkRecordsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -622,6 +690,14 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportSink",
 			Handler:    _Control_ReportSink_Handler,
+		},
+		{
+			MethodName: "SinkOrders",
+			Handler:    _Control_SinkOrders_Handler,
+		},
+		{
+			MethodName: "SaveSinkRecords",
+			Handler:    _Control_SaveSinkRecords_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

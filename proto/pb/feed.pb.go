@@ -1293,9 +1293,11 @@ type FeedNowResponse struct {
 	// Oldest first.
 	Timelines []*TimelineStart `protobuf:"bytes,2,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	// The end of the last loss of ranges that the cluster remembers, or 0.
-	Recovered     uint64 `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recovered uint64 `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The cluster may have forgotten such a loss that ended up to here, or 0 if it has forgotten none.
+	RecoveriesUnknown *uint64 `protobuf:"varint,8,opt,name=recoveries_unknown,json=recoveriesUnknown,proto3,oneof" json:"recoveries_unknown,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FeedNowResponse) Reset() {
@@ -1345,6 +1347,13 @@ func (x *FeedNowResponse) GetTimelines() []*TimelineStart {
 func (x *FeedNowResponse) GetRecovered() uint64 {
 	if x != nil {
 		return x.Recovered
+	}
+	return 0
+}
+
+func (x *FeedNowResponse) GetRecoveriesUnknown() uint64 {
+	if x != nil && x.RecoveriesUnknown != nil {
+		return *x.RecoveriesUnknown
 	}
 	return 0
 }
@@ -1948,11 +1957,13 @@ const file_feed_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\".\n" +
 	"\x0eFeedNowRequest\x12\x1c\n" +
-	"\ttimelines\x18\x01 \x01(\bR\ttimelines\"z\n" +
+	"\ttimelines\x18\x01 \x01(\bR\ttimelines\"\xc5\x01\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x129\n" +
 	"\ttimelines\x18\x02 \x03(\v2\x1b.rangefeed.v1.TimelineStartR\ttimelines\x12\x1c\n" +
-	"\trecovered\x18\a \x01(\x04R\trecovered\"O\n" +
+	"\trecovered\x18\a \x01(\x04R\trecovered\x122\n" +
+	"\x12recoveries_unknown\x18\b \x01(\x04H\x00R\x11recoveriesUnknown\x88\x01\x01B\x15\n" +
+	"\x13_recoveries_unknown\"O\n" +
 	"\rTimelineStart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
@@ -1988,7 +1999,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x18FeedListConsumersRequest\"I\n" +
 	"\rFeedConsumers\x128\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1a.rangefeed.v1.FeedConsumerR\tconsumers\"\x1c\n" +
-	"\x1aFeedDeleteConsumerResponse2\xd1\x05\n" +
+	"\x1aFeedDeleteConsumerResponse2\xfd\x06\n" +
 	"\x04Feed\x12<\n" +
 	"\x04Read\x12\x19.rangefeed.v1.FeedRequest\x1a\x17.rangefeed.v1.FeedBatch0\x01\x12E\n" +
 	"\bDescribe\x12!.rangefeed.v1.FeedDescribeRequest\x1a\x16.rangefeed.v1.FeedNode\x12B\n" +
@@ -2000,7 +2011,10 @@ const file_feed_proto_rawDesc = "" +
 	"\vGetConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a\x1a.rangefeed.v1.FeedConsumer\x12Z\n" +
 	"\x0eDeleteConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a(.rangefeed.v1.FeedDeleteConsumerResponse\x12H\n" +
 	"\n" +
-	"ReportSink\x12\x18.rangefeed.v1.SinkReport\x1a .rangefeed.v1.SinkReportResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"ReportSink\x12\x18.rangefeed.v1.SinkReport\x1a .rangefeed.v1.SinkReportResponse\x12O\n" +
+	"\n" +
+	"SinkOrders\x12\x1f.rangefeed.v1.SinkOrdersRequest\x1a .rangefeed.v1.SinkOrdersResponse\x12Y\n" +
+	"\x0fSaveSinkRecords\x12$.rangefeed.v1.SaveSinkRecordsRequest\x1a .rangefeed.v1.CarriedSinkRecordsB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -2045,7 +2059,11 @@ var file_feed_proto_goTypes = []any{
 	(*SinkRun)(nil),                    // 26: rangefeed.v1.SinkRun
 	(*Period)(nil),                     // 27: rangefeed.v1.Period
 	(*SinkReport)(nil),                 // 28: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),         // 29: rangefeed.v1.SinkReportResponse
+	(*SinkOrdersRequest)(nil),          // 29: rangefeed.v1.SinkOrdersRequest
+	(*SaveSinkRecordsRequest)(nil),     // 30: rangefeed.v1.SaveSinkRecordsRequest
+	(*SinkReportResponse)(nil),         // 31: rangefeed.v1.SinkReportResponse
+	(*SinkOrdersResponse)(nil),         // 32: rangefeed.v1.SinkOrdersResponse
+	(*CarriedSinkRecords)(nil),         // 33: rangefeed.v1.CarriedSinkRecords
 }
 var file_feed_proto_depIdxs = []int32{
 	24, // 0: rangefeed.v1.FeedIDs.lengths:type_name -> rangefeed.v1.SinkLengths
@@ -2075,18 +2093,22 @@ var file_feed_proto_depIdxs = []int32{
 	19, // 24: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
 	19, // 25: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
 	28, // 26: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	4,  // 27: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	13, // 28: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	15, // 29: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	7,  // 30: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	0,  // 31: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
-	20, // 32: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	22, // 33: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	20, // 34: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	23, // 35: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	29, // 36: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
+	29, // 27: rangefeed.v1.Feed.SinkOrders:input_type -> rangefeed.v1.SinkOrdersRequest
+	30, // 28: rangefeed.v1.Feed.SaveSinkRecords:input_type -> rangefeed.v1.SaveSinkRecordsRequest
+	4,  // 29: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	13, // 30: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	15, // 31: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	7,  // 32: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	0,  // 33: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
+	20, // 34: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	22, // 35: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	20, // 36: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	23, // 37: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	31, // 38: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	32, // 39: rangefeed.v1.Feed.SinkOrders:output_type -> rangefeed.v1.SinkOrdersResponse
+	33, // 40: rangefeed.v1.Feed.SaveSinkRecords:output_type -> rangefeed.v1.CarriedSinkRecords
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2101,6 +2123,7 @@ func file_feed_proto_init() {
 	file_sink_proto_init()
 	file_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[4].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[15].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[18].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}

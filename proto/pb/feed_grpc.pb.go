@@ -21,16 +21,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Feed_Read_FullMethodName           = "/rangefeed.v1.Feed/Read"
-	Feed_Describe_FullMethodName       = "/rangefeed.v1.Feed/Describe"
-	Feed_Now_FullMethodName            = "/rangefeed.v1.Feed/Now"
-	Feed_Audit_FullMethodName          = "/rangefeed.v1.Feed/Audit"
-	Feed_ReadIDs_FullMethodName        = "/rangefeed.v1.Feed/ReadIDs"
-	Feed_Ack_FullMethodName            = "/rangefeed.v1.Feed/Ack"
-	Feed_ListConsumers_FullMethodName  = "/rangefeed.v1.Feed/ListConsumers"
-	Feed_GetConsumer_FullMethodName    = "/rangefeed.v1.Feed/GetConsumer"
-	Feed_DeleteConsumer_FullMethodName = "/rangefeed.v1.Feed/DeleteConsumer"
-	Feed_ReportSink_FullMethodName     = "/rangefeed.v1.Feed/ReportSink"
+	Feed_Read_FullMethodName            = "/rangefeed.v1.Feed/Read"
+	Feed_Describe_FullMethodName        = "/rangefeed.v1.Feed/Describe"
+	Feed_Now_FullMethodName             = "/rangefeed.v1.Feed/Now"
+	Feed_Audit_FullMethodName           = "/rangefeed.v1.Feed/Audit"
+	Feed_ReadIDs_FullMethodName         = "/rangefeed.v1.Feed/ReadIDs"
+	Feed_Ack_FullMethodName             = "/rangefeed.v1.Feed/Ack"
+	Feed_ListConsumers_FullMethodName   = "/rangefeed.v1.Feed/ListConsumers"
+	Feed_GetConsumer_FullMethodName     = "/rangefeed.v1.Feed/GetConsumer"
+	Feed_DeleteConsumer_FullMethodName  = "/rangefeed.v1.Feed/DeleteConsumer"
+	Feed_ReportSink_FullMethodName      = "/rangefeed.v1.Feed/ReportSink"
+	Feed_SinkOrders_FullMethodName      = "/rangefeed.v1.Feed/SinkOrders"
+	Feed_SaveSinkRecords_FullMethodName = "/rangefeed.v1.Feed/SaveSinkRecords"
 )
 
 // FeedClient is the client API for Feed service.
@@ -59,6 +61,10 @@ type FeedClient interface {
 	DeleteConsumer(ctx context.Context, in *FeedConsumerName, opts ...grpc.CallOption) (*FeedDeleteConsumerResponse, error)
 	// ReportSink shows a sink's state in status, until DeleteConsumer.
 	ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error)
+	// SinkOrders reads and adds to what control keeps for a sink. It is unimplemented before cluster version 4, as is the next.
+	SinkOrders(ctx context.Context, in *SinkOrdersRequest, opts ...grpc.CallOption) (*SinkOrdersResponse, error)
+	// SaveSinkRecords gives that of all sinks to a backup's log. The caller needs all keys.
+	SaveSinkRecords(ctx context.Context, in *SaveSinkRecordsRequest, opts ...grpc.CallOption) (*CarriedSinkRecords, error)
 }
 
 type feedClient struct {
@@ -187,6 +193,26 @@ func (c *feedClient) ReportSink(ctx context.Context, in *SinkReport, opts ...grp
 	return out, nil
 }
 
+func (c *feedClient) SinkOrders(ctx context.Context, in *SinkOrdersRequest, opts ...grpc.CallOption) (*SinkOrdersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SinkOrdersResponse)
+	err := c.cc.Invoke(ctx, Feed_SinkOrders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *feedClient) SaveSinkRecords(ctx context.Context, in *SaveSinkRecordsRequest, opts ...grpc.CallOption) (*CarriedSinkRecords, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CarriedSinkRecords)
+	err := c.cc.Invoke(ctx, Feed_SaveSinkRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeedServer is the server API for Feed service.
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
@@ -213,6 +239,10 @@ type FeedServer interface {
 	DeleteConsumer(context.Context, *FeedConsumerName) (*FeedDeleteConsumerResponse, error)
 	// ReportSink shows a sink's state in status, until DeleteConsumer.
 	ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error)
+	// SinkOrders reads and adds to what control keeps for a sink. It is unimplemented before cluster version 4, as is the next.
+	SinkOrders(context.Context, *SinkOrdersRequest) (*SinkOrdersResponse, error)
+	// SaveSinkRecords gives that of all sinks to a backup's log. The caller needs all keys.
+	SaveSinkRecords(context.Context, *SaveSinkRecordsRequest) (*CarriedSinkRecords, error)
 	mustEmbedUnimplementedFeedServer()
 }
 
@@ -252,6 +282,12 @@ func (UnimplementedFeedServer) DeleteConsumer(context.Context, *FeedConsumerName
 }
 func (UnimplementedFeedServer) ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ReportSink not implemented")
+}
+func (UnimplementedFeedServer) SinkOrders(context.Context, *SinkOrdersRequest) (*SinkOrdersResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method SinkOrders not implemented")
+}
+func (UnimplementedFeedServer) SaveSinkRecords(context.Context, *SaveSinkRecordsRequest) (*CarriedSinkRecords, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method SaveSinkRecords not implemented")
 }
 func (UnimplementedFeedServer) mustEmbedUnimplementedFeedServer() {}
 func (UnimplementedFeedServer) testEmbeddedByValue()              {}
@@ -440,6 +476,42 @@ func _Feed_ReportSink_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_SinkOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SinkOrdersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).SinkOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_SinkOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).SinkOrders(ctx, req.(*SinkOrdersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Feed_SaveSinkRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SaveSinkRecordsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).SaveSinkRecords(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_SaveSinkRecords_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).SaveSinkRecords(ctx, req.(*SaveSinkRecordsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Feed_ServiceDesc is the grpc.ServiceDesc for Feed service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -478,6 +550,14 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportSink",
 			Handler:    _Feed_ReportSink_Handler,
+		},
+		{
+			MethodName: "SinkOrders",
+			Handler:    _Feed_SinkOrders_Handler,
+		},
+		{
+			MethodName: "SaveSinkRecords",
+			Handler:    _Feed_SaveSinkRecords_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -35,6 +35,8 @@ const (
 	SinkRecordsLost = "records_lost"
 	// SinkSiblingDiffers refuses to pass a name to a destination that does not have those of the sink's other partitions.
 	SinkSiblingDiffers = "sibling_differs"
+	// SinkRecordFull refuses orders for which control has no room.
+	SinkRecordFull = "record_full"
 	// SinkAlive tells a standby that another process of its sink has lately reported.
 	SinkAlive = "sink_alive"
 
@@ -98,6 +100,7 @@ var (
 	ErrDiscardsLost   = errors.New("the destination is from before a discard")
 	ErrRecordsLost    = errors.New("the destination is shorter than it was")
 	ErrPassedOn       = errors.New("this cluster has been demoted, and has passed on its record of the sinks: start this one with the promoted cluster's address")
+	ErrRecordFull     = errors.New("the cluster has no room for more of this sink's orders")
 	ErrSinkAlive      = errors.New("another copy of this sink is alive")
 	ErrSiblingDiffers = errors.New("the name of another partition is not this destination's")
 )
@@ -113,6 +116,8 @@ func SinkRefusalCode(message string) string {
 		return SinkRecordsLost
 	case strings.HasPrefix(message, ErrSiblingDiffers.Error()):
 		return SinkSiblingDiffers
+	case strings.HasPrefix(message, ErrRecordFull.Error()):
+		return SinkRecordFull
 	case strings.HasPrefix(message, ErrSinkAlive.Error()):
 		return SinkAlive
 	}

@@ -106,16 +106,18 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 	if (report.Commit != nil || report.GivenUp != nil || report.Discards != nil || report.LoadBegan != nil) && s.node.Version.Active() < version.Recorded {
 		report.Commit, report.GivenUp, report.Discards, report.LoadBegan = nil, nil, nil, nil
 	}
-	return s.askAbout(ctx, report.Name, func(ctx context.Context) error {
-		err := s.cfg.Control.ReportSink(ctx, report)
-		refused, _ := errors.AsType[*uplink.RefusedError](err)
-		if refused != nil && refused.Message == pb.ErrPassedOn.Error() { // A sink would pass over a refusal, and must wait instead.
-			return httpapi.Unavailable("%v", pb.ErrPassedOn)
-		} else if refused != nil && refused.Code == codes.FailedPrecondition {
-			return httpapi.Errorf(http.StatusConflict, pb.SinkRefusalCode(refused.Message), "%s", refused.Message)
-		}
-		return err
-	})
+	return s.askAbout(ctx, report.Name, func(ctx context.Context) error { return sinkRefusal(s.cfg.Control.ReportSink(ctx, report)) })
+}
+
+// sinkRefusal gives control's refusal of a sink its code.
+func sinkRefusal(err error) error {
+	refused, _ := errors.AsType[*uplink.RefusedError](err)
+	if refused != nil && refused.Message == pb.ErrPassedOn.Error() { // A sink would pass over a refusal, and must wait instead.
+		return httpapi.Unavailable("%v", pb.ErrPassedOn)
+	} else if refused != nil && refused.Code == codes.FailedPrecondition {
+		return httpapi.Errorf(http.StatusConflict, pb.SinkRefusalCode(refused.Message), "%s", refused.Message)
+	}
+	return err
 }
 
 // consumers lists those that the caller may see.

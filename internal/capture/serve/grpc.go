@@ -217,7 +217,7 @@ func (s service) Now(ctx context.Context, m *pb.FeedNowRequest) (*pb.FeedNowResp
 		return nil, grpcError(err)
 	}
 	view, _ := s.cfg.Control.View()
-	reply := &pb.FeedNowResponse{Ts: uint64(now), Recovered: uint64(view.Lineage.Recovered())}
+	reply := &pb.FeedNowResponse{Ts: uint64(now), Recovered: uint64(view.Lineage.Recovered()), RecoveriesUnknown: new(uint64(view.Lineage.RecoveriesUnknown()))}
 	if m.GetTimelines() {
 		reply.Timelines = view.Timelines.Starts()
 	}

@@ -49,6 +49,8 @@ type Control interface {
 	Consumers(context.Context) ([]*pb.Hold, error)
 	DeleteConsumer(ctx context.Context, name string, deletions *uint64) error
 	ReportSink(context.Context, *pb.SinkReport) error
+	SinkOrders(context.Context, *pb.SinkOrdersRequest) (*pb.SinkOrdersResponse, error)
+	SaveSinkRecords(context.Context, *pb.SaveSinkRecordsRequest) (*pb.CarriedSinkRecords, error)
 	SinkLengths(context.Context) (*pb.SinkLengths, error)
 }
 

@@ -169,6 +169,14 @@ func (w *world) Consumers(ctx context.Context) ([]*pb.Hold, error) {
 	})
 }
 
+func (w *world) SinkOrders(context.Context, *pb.SinkOrdersRequest) (*pb.SinkOrdersResponse, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (w *world) SaveSinkRecords(context.Context, *pb.SaveSinkRecordsRequest) (*pb.CarriedSinkRecords, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (w *world) ReportSink(context.Context, *pb.SinkReport) error { return errors.ErrUnsupported }
 
 func (w *world) DeleteConsumer(ctx context.Context, name string, _ *uint64) error {

@@ -9,6 +9,9 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
+// The reports have the time of each sink's last discard. That stops a restored destination for which records.go has no orders.
+// Of the discards from before cluster version 4 they also have a count or a digest, by which the user's own list of those is checked.
+
 // checkDiscards refuses the question of a destination that lacks a discard of which its name has told, before or since a deletion.
 func checkDiscards(r *pb.SinksRecord, question, last *pb.SinkReport) error {
 	err := compareDiscards(question, last)
@@ -56,7 +59,7 @@ func accountsFor(question, known *pb.SinkDiscards) bool {
 // keepDiscards lets the discards of a deleted name outlast it, since its destination's backups do. Beyond
 // maxSinks of those, the oldest leave only their time, which then stands against every name that the cluster does not know.
 func keepDiscards(r *pb.SinksRecord, last *pb.SinkReport) {
-	if last.Discards == nil {
+	if last.GetDiscarded() == 0 {
 		return
 	}
 	r.Deleted = slices.DeleteFunc(r.Deleted, func(earlier *pb.SinkReport) bool { return earlier.Name == last.Name })

@@ -1,5 +1,5 @@
 // Package sinks keeps the last report of each sink, and says from those reports
-// which consumers are late.
+// which consumers are late. Records.go keeps the sinks' orders, which outlast both a report and the cluster.
 //
 // The reports are durable, because the one that matters most comes from a
 // process that is about to exit and cannot repeat it. They are shown, and
@@ -100,7 +100,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	entry.Report.Formerly, entry.Report.Started = "", max(started, min(report.Started, uint64(now)))
 	entry.Report.Siblings, entry.Report.Discards = nil, laterDiscards(report, last)
 	entry.Report.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
-	if report.GetDiscarded() < last.GetDiscarded() {
+	if found && (report.GivenUp == nil || report.GetDiscarded() < last.GetDiscarded()) {
 		entry.Report.GivenUp = last.GivenUp
 	}
 	if report.Length != nil {

@@ -70,6 +70,8 @@ type writer struct {
 	reached  client.Timestamp // Where the last one ends, or 0.
 	idsUntil client.Timestamp // Where its ids end, or 0.
 	warnings rate.Sometimes
+	// savedRecords is the revision of the sinks' orders that this connection has stored in this timeline, if any.
+	savedRecords *uint64
 	// The location has been checked against this cluster and this timeline.
 	cluster, timeline uint64
 
@@ -182,11 +184,13 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		return err
 	}
 	w.noteTimelines(ctx, timeline, segment)
+	w.addSinkRecords(ctx, timeline, segment)
 	if err := w.to.AppendSegment(ctx, w.slot, w.number, segment); err != nil {
 		return fmt.Errorf("create segment %d: %w", w.number, err)
 	}
 	w.cluster, w.timeline, w.number, w.reached, w.files = cluster, timeline, w.number+1, p.Checkpoint, nil
 	w.idsUntil = client.Timestamp(segment.Ids.Until)
+	w.confirmSinkRecords(ctx, segment)
 	return w.to.NoteEnd(ctx, w.slot, segment)
 }
 

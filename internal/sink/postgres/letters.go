@@ -181,14 +181,14 @@ func (w *writer) Discarded(c client.Change, correctedBy client.Timestamp) {
 }
 
 // Discards implements sink.Ledger.
-func (w *writer) Discards(ctx context.Context, correctedBy client.Timestamp, visit func(sink.DeadLetter)) error {
+func (w *writer) Discards(ctx context.Context, visit func(client.SinkDiscard)) error {
 	var key []byte
 	var ts int64
 	var snapshot bool
-	rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT key, ts, snapshot FROM {discards} WHERE corrected_by = $1 AND ts > 0 ORDER BY ts, key`), int64(correctedBy))
+	rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT key, ts, snapshot FROM {discards} WHERE ts > 0`))
 	_, err := pgx.ForEachRow(rows, []any{&key, &ts, &snapshot}, func() error {
 		if w.session.Partition.Contains(key) {
-			visit(sink.DeadLetter{Key: sink.Escaped(key), TS: client.Timestamp(ts), Row: snapshot})
+			visit(client.SinkDiscard{Key: string(key), TS: client.Timestamp(ts), Row: snapshot})
 		}
 		return nil
 	})

@@ -1,0 +1,57 @@
+package pb
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// MaxSinkOrderBytes bounds the orders of one sink, with all its partitions.
+const MaxSinkOrderBytes = 256 << 10
+
+// Bytes is what the order counts towards MaxSinkOrderBytes, whatever its number.
+func (o *SinkOrder) Bytes() int {
+	const fixedBytes = 32
+	return len(o.GetDiscard().GetKey()) + fixedBytes
+}
+
+// Check refuses a request that control could not keep.
+func (r *SinkOrdersRequest) Check() error {
+	switch {
+	case len(r.Origin) > maxSinkLabelBytes:
+		return fmt.Errorf("an origin has at most %d bytes", maxSinkLabelBytes)
+	case !r.Owns && (len(r.Add) > 0 || r.ForgetUntil != 0):
+		return errors.New("only a destination's owner can change its orders")
+	case slices.ContainsFunc(r.Add, func(o *SinkOrder) bool { return o.GetDiscard().GetTs() == 0 }):
+		return errors.New("an order must be a discard, with a timestamp")
+	}
+	return CheckConsumerName(r.Run.GetName())
+}
+
+// Merge returns all that two copies from one cluster say. Either may be nil, and neither is changed.
+func (c *CarriedSinkRecords) Merge(other *CarriedSinkRecords) *CarriedSinkRecords {
+	if c == nil || other.GetAsOf() > c.AsOf {
+		c, other = other, c
+	}
+	if c == nil || c.Records != nil {
+		return c
+	}
+	c = proto.CloneOf(c)
+	c.Records = other.GetRecords()
+	return c
+}
+
+// Unawaited returns c for a reader that may have missed a later part of the log.
+func (c *CarriedSinkRecords) Unawaited() *CarriedSinkRecords {
+	if c = proto.CloneOf(c); c != nil {
+		c.Awaited = false
+	}
+	return c
+}
+
+// IsLast reports whether the records have every discard on which their cluster has closed a period.
+func (c *CarriedSinkRecords) IsLast() bool {
+	return c.GetAwaited() && c.Records != nil && c.Records.Revision == c.Revision
+}
