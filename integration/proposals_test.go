@@ -59,7 +59,7 @@ func TestEveryDestinationLoadsAProposalForAwkwardNames(t *testing.T) {
 	run := func(t *testing.T, args ...string) *process {
 		return l.rangefeed(t, append(args, "--capture", l.CaptureAddrs()[0])...)
 	}
-	if proposal := l.propose(t, file); !strings.Contains(proposal, "the_xmin: bigint from value.xmin") {
+	if proposal := l.propose(t, file); !strings.Contains(proposal, "the_xmin: bigint not null from value.xmin") {
 		t.Fatalf("the proposal does not rename xmin:\n%s", proposal)
 	}
 

@@ -13,7 +13,7 @@ import (
 
 // A Schema is a tables file as a destination remembers it.
 //
-// It may only grow: by a table, by a column, or by a wider type. Any other edit
+// It may only grow: by a table, by a column, by a wider type, or by a further source. Any other edit
 // would change answers that have already been given. That one rule also stops a
 // sink with an older file, which lacks something that the destination has.
 type Schema struct {
@@ -122,7 +122,8 @@ func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) err
 				"otherwise put the column back, or see \"Changing the file\" in docs/sinks/tables.md", column, was, olderFile)
 		case !tables.Widens(was, is):
 			return fmt.Errorf("the column %s is %q in the destination, and making it %q could change answers that have been given; %s; "+
-				"otherwise give the new definition a new name, or only widen the column: a number must keep its digits on both sides of the point, and a bigint has 19", column, was, is, olderFile)
+				"otherwise give the new definition a new name, or only widen the column: a number must keep its digits on both sides of the point, and a bigint has 19; "+
+				"for a renamed field, keep the old source after the new one, as in \"from value.total or value.amount\"", column, was, is, olderFile)
 		}
 	}
 	for _, table := range slices.Sorted(maps.Keys(stored.Tables)) {
@@ -171,6 +172,8 @@ type Load struct {
 	Again bool `json:"again,omitempty"`
 	// Adds lists the columns that the rows lacked then, and that this load is to bring.
 	Adds []string `json:"adds,omitempty"`
+	// Had has the earlier definitions of those of Adds that the rows did have, and that have gained a source.
+	Had tables.Definitions `json:"had,omitempty"`
 	// Spare says that it is only on the user's order, and that the tables had been sent all of their rows.
 	Spare bool `json:"spare,omitempty"`
 	// Swept lists those of Tables whose own rows are left out. They get only the keys that fit no table.
@@ -276,8 +279,15 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 		}
 		var adds []string
 		for _, column := range slices.Sorted(maps.Keys(s.Columns)) {
-			if !fills && strings.HasPrefix(column, table+".") && !tables.Widens(p.Columns[column], s.Columns[column]) {
+			switch was, is := p.Columns[column], s.Columns[column]; {
+			case fills || !strings.HasPrefix(column, table+"."):
+			case !tables.Widens(was, is):
 				adds = append(adds, column)
+			case tables.GainsSource(was, is):
+				if adds = append(adds, column); again.Had == nil {
+					again.Had = tables.Definitions{}
+				}
+				again.Had[column] = was
 			}
 		}
 		// A load that has passed some keys does not meet an order to send them all, even if the same order began it.

@@ -201,10 +201,10 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	} else if w.stored.Loading {
 		ahead = w.stored.Loads[1:]
 	}
-	hideAdded(e.row, t.table, ahead)
+	hideAdded(e.row, t.table, c, ahead)
 	if w.stored.Resending() && !e.replayed {
 		w.sentRow = append(w.sentRow[:0], e.row...)
-		hideAdded(w.sentRow, t.table, w.stored.Loads[:1])
+		hideAdded(w.sentRow, t.table, c, w.stored.Loads[:1])
 		e.resent, e.sentRow = true, w.sentRow
 	}
 	record, reason := w.encode(t, e)
@@ -234,14 +234,18 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	return nil
 }
 
-// hideAdded makes null the columns that these loads are to bring.
-func hideAdded(row []tables.Value, t *tables.Table, loads []sink.Load) {
-	for _, load := range loads {
+// hideAdded makes null the columns that these loads are to bring. One that is to gain a source gets the value that it has without it.
+func hideAdded(row []tables.Value, t *tables.Table, c client.Change, loads []sink.Load) {
+	for _, load := range slices.Backward(loads) {
 		for _, column := range load.Adds {
 			name, ours := strings.CutPrefix(column, t.Name+".")
 			i := slices.IndexFunc(t.Columns, func(c tables.Column) bool { return c.Name == name })
-			if ours && i >= 0 {
+			switch had := load.Had[column]; {
+			case !ours || i < 0:
+			case had == "" || c.Delete:
 				row[i] = tables.Value{Null: true}
+			default:
+				row[i] = t.Columns[i].ValueAs(had, c.Value)
 			}
 		}
 	}

@@ -24,10 +24,13 @@ func (p progressRecord) isRewriting(t *tables.Table) bool {
 	return slices.Contains(p.Rewriting, t.Name)
 }
 
-// unfilled returns the columns that can be searched, and that any of these partitions lacks.
+// unfilled returns the columns that can be searched, and that any of these partitions lacks, or has without one of their sources.
 func unfilled(t *tables.Table, all ...progressRecord) (names []string) {
 	for _, c := range t.Columns {
-		if c.Type.Kind != tables.JSONKind && slices.ContainsFunc(all, func(p progressRecord) bool { return !p.hasColumn(t, c.Name) }) {
+		lacks := func(p progressRecord) bool {
+			return !p.hasColumn(t, c.Name) || tables.GainsSource(p.Columns[t.Name+"."+c.Name], c.Definition())
+		}
+		if c.Type.Kind != tables.JSONKind && slices.ContainsFunc(all, lacks) {
 			names = append(names, c.Name)
 		}
 	}
@@ -50,10 +53,11 @@ func partial(t *tables.Table, all ...progressRecord) []string {
 	return slices.Compact(names)
 }
 
-// isSettled reports whether all partitions have a column or all lack it, and none may be filling it in or dropping it.
+// isSettled reports whether all partitions have a column, from the same sources, or all lack it, and none may be filling it in or dropping it.
 func isSettled(t *tables.Table, column string, all []progressRecord) bool {
 	return !slices.ContainsFunc(all, func(p progressRecord) bool {
-		return p.isRewriting(t) || p.hasColumn(t, column) != all[0].hasColumn(t, column)
+		its, first := p.Columns[t.Name+"."+column], all[0].Columns[t.Name+"."+column]
+		return p.isRewriting(t) || (its == "") != (first == "") || tables.GainsSource(its, first) || tables.GainsSource(first, its)
 	})
 }
 

@@ -10,7 +10,7 @@ const maxMisfitsShown = 20
 
 // A Check tries a Set on the store's rows. It looks for what would stop a sink,
 // and for the mistakes that would not: a misspelt field is null in every row,
-// and a misspelt pattern matches no key.
+// a renamed one is null in some, and a misspelt pattern matches no key.
 type Check struct {
 	set    *Set
 	tables []tally // By Position.
@@ -22,7 +22,8 @@ type tally struct {
 	rows, misfits int
 	filtered      int // These are not among rows.
 	shown         []string
-	seen          []bool // Whether each column has had a value.
+	seen          []bool       // Whether each column has had a value.
+	renames       []renameSign // For each column.
 	spelling      *Spelling
 }
 
@@ -34,7 +35,7 @@ func NewCheck(s *Set) *Check {
 		if t.Withholds() {
 			spelling.seek(t.withheld.kept)
 		}
-		c.tables = append(c.tables, tally{seen: make([]bool, len(t.Columns)), spelling: spelling})
+		c.tables = append(c.tables, tally{seen: make([]bool, len(t.Columns)), renames: make([]renameSign, len(t.Columns)), spelling: spelling})
 	}
 	return c
 }
@@ -59,6 +60,7 @@ func (c *Check) Add(key, value []byte) {
 		n.seen[i] = n.seen[i] || !c.row[i].Null
 	}
 	if misfit == nil {
+		c.lookForRenames(t, key, value)
 		return
 	}
 	n.misfits++
@@ -90,6 +92,8 @@ func (c *Check) Report() (lines []string, ok bool) {
 		for i, column := range t.Columns {
 			if !n.seen[i] {
 				lines, ok = append(lines, fmt.Sprintf("%s.%s is null in every row; is %s spelt as in the data?", t.Name, column.Name, column.Source())), false
+			} else if doubt := n.renames[i].doubt(t, column); doubt != "" {
+				lines, ok = append(lines, doubt), false
 			}
 		}
 	}

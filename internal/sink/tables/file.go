@@ -2,6 +2,7 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ var (
 		"ts", "time", "committed_at", "op", "deleted", "misfit", "replayed", "rangefeed",
 	}
 
-	definition = regexp.MustCompile(`^(\w+(?:\([^)]*\))?)(\s+not null)?(?:\s+from\s+(.+?))?(\s+not null)?$`)
+	definition = regexp.MustCompile(`^(\w+(?:\([^)]*\))?)(?:\s+(not null|null))?(?:\s+from\s+(.+?))?(?:\s+(not null|null))?$`)
 	keySource  = regexp.MustCompile(`^key\[([1-9][0-9]{0,3})\]$`)
 )
 
@@ -174,7 +175,7 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 		t.Prefix = []byte(prefix)
 	}
 	if columns != nil {
-		if err := eachEntry(columns, t.addColumn); err != nil {
+		if err := eachEntry(columns, func(name string, node *yaml.Node) error { return t.addColumn(name, node.Value) }); err != nil {
 			return nil, err
 		}
 	}
@@ -228,15 +229,16 @@ func parseFormat(text string, allowed ...Format) (Format, error) {
 	return Format(text), nil
 }
 
-func (t *Table) addColumn(name string, node *yaml.Node) error {
+func (t *Table) addColumn(name, text string) error {
 	if err := checkColumnName(name); err != nil {
 		return err
 	}
-	parts := definition.FindStringSubmatch(node.Value)
-	if parts == nil {
-		return fmt.Errorf(`column %s must read "TYPE [not null] [from SOURCE]", as in "decimal(12,2) from value.total"`, name)
+	parts := definition.FindStringSubmatch(text)
+	if parts == nil || parts[2] != "" && parts[4] != "" && parts[2] != parts[4] {
+		return fmt.Errorf(`column %s must read "TYPE [not null | null] [from SOURCE [or SOURCE]]", as in "decimal(12,2) from value.total"`, name)
 	}
-	c := Column{Name: name, NotNull: parts[2] != "" || parts[4] != ""}
+	nulls := cmp.Or(parts[2], parts[4])
+	c := Column{Name: name, NotNull: nulls == "not null", Nullable: nulls == "null"}
 	var err error
 	if c.Type, err = parseType(parts[1]); err != nil {
 		return fmt.Errorf("column %s: %w", name, err)
@@ -266,9 +268,9 @@ func (t *Table) setSource(c *Column, source string) (err error) {
 	case numbered != nil:
 		c.KeyPart, _ = strconv.Atoi(numbered[1])
 	case source == "":
-		c.path = []step{{name: c.Name}}
+		c.paths = [][]step{{{name: c.Name}}}
 	default:
-		c.path, err = parsePath(source)
+		c.paths, err = parseSources(source)
 	}
 	return err
 }

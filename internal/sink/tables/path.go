@@ -67,37 +67,44 @@ func pathText(path []step) string {
 // value find all of its columns.
 type field struct {
 	step
-	columns  []int // Those whose path ends here.
+	slots    []int // Of the sources whose path ends here.
 	children []*field
 }
 
-func fieldTree(columns []Column) *field {
-	var root *field
+// fieldTree also returns the number of slots. A column's first source has the column's own, and the others follow the last column's, in their order.
+func fieldTree(columns []Column) (root *field, slots int) {
+	slots = len(columns)
 	for i, c := range columns {
-		if c.KeyPart > 0 {
-			continue
-		}
-		if root == nil {
-			root = &field{}
-		}
-		f := root
-		for _, s := range c.path {
-			at := slices.IndexFunc(f.children, func(child *field) bool { return child.step == s })
-			if at < 0 {
-				at, f.children = len(f.children), append(f.children, &field{step: s})
+		for n, path := range c.paths {
+			if root == nil {
+				root = &field{}
 			}
-			f = f.children[at]
+			slot := i
+			if n > 0 {
+				slot, slots = slots, slots+1
+			}
+			root.add(path, slot)
 		}
-		f.columns = append(f.columns, i)
 	}
-	return root
+	return root, slots
 }
 
-// find sets the Bytes of each column below f to the JSON of its field, which
-// is a part of raw. It marks a column whose path runs into the wrong kind of
+func (f *field) add(path []step, slot int) {
+	for _, s := range path {
+		at := slices.IndexFunc(f.children, func(child *field) bool { return child.step == s })
+		if at < 0 {
+			at, f.children = len(f.children), append(f.children, &field{step: s})
+		}
+		f = f.children[at]
+	}
+	f.slots = append(f.slots, slot)
+}
+
+// find sets the Bytes of each slot below f to the JSON of its field, which
+// is a part of raw. It marks a slot whose path runs into the wrong kind of
 // JSON, since a null there would hide that the data has another shape.
 func (f *field) find(raw []byte, row []Value) {
-	for _, i := range f.columns {
+	for _, i := range f.slots {
 		row[i].Bytes = raw
 	}
 	if len(f.children) == 0 || raw[0] == 'n' {
@@ -124,7 +131,7 @@ func (f *field) find(raw []byte, row []Value) {
 }
 
 func (f *field) block(obstacle []byte, row []Value) {
-	for _, i := range f.columns {
+	for _, i := range f.slots {
 		row[i] = Value{Bytes: obstacle, blocked: true}
 	}
 	for _, child := range f.children {

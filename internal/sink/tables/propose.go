@@ -90,6 +90,7 @@ func (p *partShape) add(piece []byte) {
 }
 
 // Propose returns a tables file that every sampled row fits, and whose columns alter none of them.
+// A field that every row has is "not null", so that a sink stops if writers rename it or leave it out.
 // It gives tables and columns only names that all of the destinations take.
 func Propose(samples []*Sample, destinations ...Destination) []byte {
 	out := []byte("tables:\n")
@@ -129,7 +130,7 @@ func Propose(samples []*Sample, destinations ...Destination) []byte {
 		for _, c := range columns {
 			definition, note := c.Definition(), ""
 			if c.KeyPart > 0 || c.Source() == "value."+c.Name {
-				definition = c.Type.String()
+				definition, _, _ = strings.Cut(definition, " from ")
 			}
 			if c.Type.Scale > maxProposedScale {
 				note = " # A few values have long fractions, as after arithmetic in floats."
@@ -229,7 +230,7 @@ func (d *draft) columns(columns []Column, allowed func(name string) bool) []Colu
 		}
 		if s.objects == 0 || s.arrays+s.scalars > 0 || s.isMap && len(path) > 0 {
 			if t := s.propose(name); len(path) > 0 || t.Kind != JSONKind {
-				add(cmp.Or(name, "content"), Column{Type: t, path: path})
+				add(cmp.Or(name, "content"), Column{Type: t, NotNull: s.objects+s.arrays+s.scalars == d.rows && !d.value.repeats, paths: [][]step{path}})
 			}
 			return
 		}

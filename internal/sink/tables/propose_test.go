@@ -33,8 +33,8 @@ func TestProposalHasTheNarrowestTypes(t *testing.T) {
     columns:
       part_1: text
       id: bigint
-      id_2: text from value.id
-      total_amount: decimal(18,2) from value.total.amount
+      id_2: text not null from value.id
+      total_amount: decimal(18,2) not null from value.total.amount
       total_tax: decimal(18,3) from value.total.tax
       zip: text
       due_date: date from value.dueDate
@@ -68,7 +68,7 @@ func TestProposalKeepsChildrenApartAndMoneyExact(t *testing.T) {
     pattern: invoice/{id}
     columns:
       id: bigint
-      amount: decimal(38,17) # A few values have long fractions, as after arithmetic in floats.
+      amount: decimal(38,17) not null # A few values have long fractions, as after arithmetic in floats.
       created_at: timestamp(ms) from value.createdAt
       phone: bigint
   invoice_line: # From a sample of 2.

@@ -31,10 +31,13 @@ type shape struct {
 
 	members []*member
 	isMap   bool
+	// repeats says that some object here or below had a member twice, so that the counts are not those of rows.
+	repeats bool
 }
 
 type member struct {
-	name string
+	name   string
+	lastIn int // The number of the last object that had it.
 	shape
 }
 
@@ -54,7 +57,9 @@ func (s *shape) add(raw []byte, depth int) {
 			if i < 0 {
 				i, s.members = len(s.members), append(s.members, &member{name: string(name)})
 			}
-			s.members[i].add(value, depth+1)
+			m := s.members[i]
+			m.add(value, depth+1)
+			s.repeats, m.lastIn = s.repeats || m.repeats || m.lastIn == s.objects, s.objects
 		})
 	default:
 		s.addScalar(raw)

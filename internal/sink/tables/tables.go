@@ -58,6 +58,7 @@ type Table struct {
 	patternText string       // As the file has it.
 	keyParts    int          // The highest KeyPart of any column.
 	fields      *field       // The paths of all columns that read the value, or nil.
+	slots       int          // One for each column, and then one for each source after a column's first.
 	withheld    *withholding // Or nil.
 	// withholdsStrays is set on the table to which Lookup gives the keys that match no pattern, if any of its family withholds something or once did.
 	withholdsStrays atomic.Bool
@@ -85,11 +86,14 @@ type Column struct {
 	// NotNull makes a missing or null field a misfit. The column is still null
 	// for a delete, unless it is a part of the key.
 	NotNull bool
+	// Nullable says that the file expects the field to be missing or null at any time. Only a ledger refuses that
+	// for a column which is neither NotNull nor Nullable. It is no part of the Definition, and so can always be changed.
+	Nullable bool
 	// KeyPart counts from 1, after the prefix. It is 0 for a field of the value.
 	KeyPart int
 
-	path []step
-	part part // Of the pattern, for a part of the key.
+	paths [][]step // Of its sources in the value.
+	part  part     // Of the pattern, for a part of the key.
 }
 
 // Default returns the Set of a sink that has no file: one table without
@@ -101,10 +105,7 @@ func Default(name string) *Set {
 func newSet(all []*Table) *Set {
 	for i, t := range all {
 		t.Position = i
-		t.fields = fieldTree(t.Columns)
-		for _, c := range t.Columns {
-			t.keyParts = max(t.keyParts, c.KeyPart)
-		}
+		t.indexColumns()
 	}
 	s := &Set{Tables: all}
 	for _, t := range slices.SortedFunc(slices.Values(all), Compare) {
@@ -118,6 +119,13 @@ func newSet(all []*Table) *Set {
 		family[0].withholdsStrays.Store(slices.ContainsFunc(family, (*Table).Withholds))
 	}
 	return s
+}
+
+func (t *Table) indexColumns() {
+	t.fields, t.slots = fieldTree(t.Columns)
+	for _, c := range t.Columns {
+		t.keyParts = max(t.keyParts, c.KeyPart)
+	}
 }
 
 // Compare orders tables whatever their order in the file: by prefix, and then a parent before its children.
@@ -231,10 +239,14 @@ func (c Column) Definition() string {
 	return fmt.Sprintf("%s from %s", c.Type, c.Source())
 }
 
-// Source returns where the column comes from, such as key[1] or value.total.amount.
+// Source returns where the column comes from, such as "key[1]" or "value.total or value.amount".
 func (c Column) Source() string {
 	if c.KeyPart > 0 {
 		return fmt.Sprintf("key[%d]", c.KeyPart)
 	}
-	return pathText(c.path)
+	var sources []string
+	for _, path := range c.paths {
+		sources = append(sources, pathText(path))
+	}
+	return strings.Join(sources, sourceSeparator)
 }

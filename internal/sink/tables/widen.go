@@ -6,7 +6,7 @@ import "strings"
 const bigintDigits = 19
 
 // Widens reports whether a column that is defined as after holds everything
-// that it held as before, with the same value. Both are Definitions.
+// that it held as before, with the same value unless it GainsSource. Both are Definitions.
 func Widens(before, after string) bool {
 	oldType, oldSource, _ := strings.Cut(before, " from ")
 	newType, newSource, _ := strings.Cut(after, " from ")
@@ -15,7 +15,7 @@ func Widens(before, after string) bool {
 	from, errFrom := parseType(oldType)
 	to, errTo := parseType(newType)
 	switch {
-	case errFrom != nil || errTo != nil || oldSource != newSource || isNotNull && !wasNotNull:
+	case errFrom != nil || errTo != nil || !keepsSources(oldSource, newSource) || isNotNull && !wasNotNull:
 		return false
 	case strings.HasPrefix(oldSource, "key[") && from.Scale != to.Scale:
 		return false // A number in a key has one spelling, which would become 17.00.

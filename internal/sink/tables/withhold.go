@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -126,19 +127,50 @@ func (w *withholding) add(source string, a action) error {
 	return nil
 }
 
-// checkColumn refuses a column that could never have its field.
+// checkColumn refuses a column that could never have its field, or that would show under one name what is masked under another.
 func (w *withholding) checkColumn(c Column) error {
-	r, onlyKept := &w.root, false
-	for _, s := range c.path {
+	for _, path := range c.paths {
+		a, first := w.actionOn(path), w.actionOn(c.paths[0])
+		switch {
+		case a == omit:
+			return fmt.Errorf("column %s reads %s, which is omitted; take out the column, or keep that field", c.Name, pathText(path))
+		case a != keep && c.Type.Kind != TextKind && c.Type.Kind != JSONKind:
+			return fmt.Errorf("column %s reads %s, which is masked, so it must be text", c.Name, pathText(path))
+		case a != first || c.Type.Kind == JSONKind && !reflect.DeepEqual(w.rulesBelow(path), w.rulesBelow(c.paths[0])):
+			return fmt.Errorf("column %s reads %s and %s, which are not withheld alike; give both the same mask, which for a table that has been loaded takes a new destination",
+				c.Name, pathText(c.paths[0]), pathText(path))
+		}
+	}
+	return nil
+}
+
+// ruleOf returns the rule at which a path ends or first meets an action, or nil if it leaves the rules.
+func (w *withholding) ruleOf(path []step) (r *rule, onlyKept bool) {
+	r = &w.root
+	for _, s := range path {
 		if s.element == 0 && r != nil && r.action == "" {
 			r, onlyKept = r.members[s.name], onlyKept || r.onlyKept
 		}
 	}
-	switch {
-	case r == nil && onlyKept, r != nil && r.action == omit:
-		return fmt.Errorf("column %s reads %s, which is omitted; take out the column, or keep that field", c.Name, c.Source())
-	case r != nil && r.action != "" && r.action != keep && c.Type.Kind != TextKind && c.Type.Kind != JSONKind:
-		return fmt.Errorf("column %s reads %s, which is masked, so it must be text", c.Name, c.Source())
+	return r, onlyKept
+}
+
+// actionOn returns what becomes of a field as a whole.
+func (w *withholding) actionOn(path []step) action {
+	switch r, onlyKept := w.ruleOf(path); {
+	case r == nil && onlyKept:
+		return omit
+	case r == nil, r.action == "":
+		return keep
+	default:
+		return r.action
+	}
+}
+
+// rulesBelow returns those for the members of a field.
+func (w *withholding) rulesBelow(path []step) map[string]*rule {
+	if r, _ := w.ruleOf(path); r != nil {
+		return r.members
 	}
 	return nil
 }
