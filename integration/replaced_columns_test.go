@@ -223,13 +223,14 @@ func closeNoticesSignsAndSwaps(t billingTrial) {
 func TestRewriteOfSoundColumnsStopsNoSink(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "sound")
-	columns := []string{"carrier: text", "absent: text", "void: json", "word: text", "real: double", "whole: bigint", "doc: json", "day: date", "flag: boolean", "at: timestamp(s)"}
+	columns := []string{"carrier: text null", "absent: text", "void: json", "word: text null", "real: double null", "whole: bigint null", "doc: json null",
+		"day: date null", "flag: boolean null", "at: timestamp(s) null"}
 	rewrite := func() {
 		t.sync(0, "")
 		t.exec(t, `VACUUM FULL sound_invoices, sound_invoices_changes`)
 		t.sync(0, "")
 	}
-	t.declare(append(columns, "amount: decimal(12,2)")...)
+	t.declare(append(columns, "amount: decimal(12,2) null")...)
 	t.addTable(`sound_notes: {prefix: sound/note/, value: any, columns: {name: "text from key[1]", day: "date from key[2]"}}`)
 	t.write(1, invoiceOf("1"))
 	must(t, t.lab.commit(t.Context(), map[string]string{"sound/note/a/2027-01-01": "\xff", "sound/note/b/2027-01-01": ""}))

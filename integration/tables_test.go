@@ -131,6 +131,7 @@ func TestContractOfMirrors(t *testing.T) {
 			run("AnotherSinksRowsAreRefused", "taken", anotherSinksRows)
 			run("ChildKeysHaveATableOfTheirOwn", "child", childKeys)
 			run("ColumnOrUnfinishedTableIsDropped", "dropped", droppedFromAMirror)
+			run("ColumnGainsASource", "gained", columnGainsASource)
 			run("ProposedFileFitsEveryType", "proposed", proposedFileFits)
 		})
 	}
@@ -444,6 +445,6 @@ func proposedFileFits(t *mirrorTrial) {
 	for column, cell := range want {
 		t.expect(column, 17, cell)
 	}
-	t.write(18, `{"paid":"later"}`)
+	t.write(18, `{"name":"","n":1,"ratio":1,"total":{"amount":1},"paid":"later"}`)
 	run(1, `value.paid of key "proposed/invoice/18"`, "tables", "check", t.file)
 }

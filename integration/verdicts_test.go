@@ -289,7 +289,7 @@ func discardWithoutARecord(t billingTrial) {
 func (t billingTrial) meddle(table, event, body string) (undo func()) {
 	t.exec(t, t.named(`CREATE OR REPLACE FUNCTION @_meddle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN `+body+` RETURN coalesce(NEW, OLD); END $$;
 		CREATE TRIGGER meddle BEFORE `+event+` ON @_`+table+` FOR EACH ROW EXECUTE FUNCTION @_meddle()`))
-	return func() { t.exec(t, t.named(`DROP TRIGGER meddle ON @_`+table)) }
+	return func() { t.exec(t, t.named(`DROP FUNCTION @_meddle CASCADE`)) } // The table may be hidden by then.
 }
 
 func meddledWrites(t billingTrial) {

@@ -87,7 +87,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [describing-a-table](describing-a-table.md): patterns for keys, and why the flags that restated the tables file are gone.
 - [parquet-readers](parquet-readers.md): why files are staged until they are committed, and what DuckDB's `state()` checks.
 - [changing-tables](changing-tables.md): why a tables file may only grow, how a table is loaded in place, and where dead letters live.
-- [a-table-amid-its-first-load](a-table-amid-its-first-load.md): how PostgreSQL fails a query of a table that lacks rows.
+- [a-table-amid-its-first-load](a-table-amid-its-first-load.md): why PostgreSQL's table has another name until it is whole.
+- [a-field-that-vanishes](a-field-that-vanishes.md): what keeps a renamed field from being billed as nothing, and how a column gains a source.
+- [what-a-closed-period-proves](what-a-closed-period-proves.md): how an edit of a closed period's typed columns is noticed.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 - [sink-model](sink-model.md): a model of an operator, run against every sink, and what it has found.
 - [the-cluster-keeps-the-discards](the-cluster-keeps-the-discards.md): how a restored ledger repeats its discards, and why a close waits for the backup log.

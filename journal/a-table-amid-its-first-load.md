@@ -5,38 +5,40 @@ A load commits many times, in each partition, and may take days. A reader must g
 | Option | Why not |
 |---|---|
 | One transaction | A killed load could not resume, and partitions commit apart |
-| A table of another name, renamed at the end | The user's own table, with its views, grants and constraints, has the name already. Logical replication goes by names too. A load that stops at a constraint is cured by `ALTER TABLE` under the usual name |
-| That table copied into the user's at the end | It is empty until then, which is as wrong. Its constraints would refuse a row days late, in one transaction with all the others |
-| Renaming the user's table aside meanwhile | Its views follow it, and show the part. Triggers that name it break, and so does a partition that an earlier release runs |
+| A second table, copied into the user's at the end | The user's is empty until then, which is as wrong. Its constraints would refuse a row days late, in one transaction with all the others |
 | Revoking grants, or row security | Neither stops the owner or a superuser. Row security also fails a backup by any other role |
 | A lock | It ends with the sink's session, and holds up the other partitions |
-| A guard that is dropped with the last commit | An older snapshot then has the part, and no guard |
-| **Statistics that check the reader's snapshot of the progress** | Chosen |
+| Statistics that check the reader's snapshot of the progress | Our first design, which was never released. [Its patch](load-guard-statistics.patch) is kept. See below |
+| **The table under another name, with its partitions and views** | Chosen |
 
-The planner evaluates a table's statistics for each plan, which already [guards new columns](bugs/closed-period-was-empty-to-an-old-snapshot.md). So every query is checked, through views too, whoever asks.
-There is no switch that a crash could tear. A load that an earlier release began gets the guard at the next start, and so does a backup from amid a load. Tables that were loaded before get none.
+## Why the statistics lost
 
-`ANALYZE`, `CREATE INDEX` and the check of a new foreign key evaluate the statistics too. Failing those would stop autovacuum's analysis, and the restore of a backup. The guard tells them from a query by their locks, or by the text of that check.
+The planner evaluates a table's statistics for each plan, so a function in them could fail every query, through views too, with no switch that a crash could tear. It cost 0.08 ms a plan.
+But it took five rounds of fixes, for renamed schemas, lost rights, foreign keys, prepared queries and `pg_dump --inserts`, and two faults could not be fixed at all:
 
-## What is left
+- `COPY TABLE TO` makes no plan, and gave the rows so far. Whatever failed it would have failed `pg_dump` too.
+- A restore [failed at a materialized view](bugs/a-restore-failed-at-a-materialized-view.md) of the table, since that is filled by a query.
 
-`COPY TABLE TO` makes no plan. Only another name for the table would stop it, at the costs above. Anything else that failed it would fail `pg_dump` of the whole database, which sends that statement, for as long as a load takes.
+A name that does not exist fails both a query and a `COPY`, and `pg_dump` finds the other name by itself.
 
-The restore of a backup from amid a load [fails at a materialized view](bugs/a-restore-failed-at-a-materialized-view.md) of the table.
+## The design
 
-## What the first version got wrong
+We had turned the rename down because the user's own table has the name already, and its views would follow it and show the part. The answer is to rename the views and partitions too.
+A materialized view is also emptied, so that a dump has no `REFRESH`. What cannot be renamed is refused before anything changes.
 
-A tester of the fix found these. `TestTheGuardOfALoadSurvivesNewNamesOwnersAndStarts` and `TestAPlainTableGivesNoAnswerDuringItsFirstLoad` show them.
+- **The catalog is the only record.** Each connection looks which of the two names exists. The rename is one transaction, so a kill or a dump at any step leaves a state that the next start understands.
+  A load that `c8955f36` began is simply a table that is not loaded and not hidden, and the next start hides it.
+- **A rename shows to old snapshots,** since PostgreSQL looks names up in the latest catalog. So the sink first waits for the snapshots from before the load's last commit.
+- **Other partitions keep running.** While a table is hidden, each transaction takes a shared advisory lock and looks the name up. The rename takes that lock exclusively.
+- **The column `checkpoint` stays null until the rename,** since readers wait for it.
 
-| Symptom | Cause | Fix |
-|---|---|---|
-| A whole table failed every query once the sink's first role had lost a right | The guard reads the progress as that role | It then [goes by a comment](bugs/a-loads-guard-passed-without-its-rights.md) that the sink writes after the load |
-| A renamed schema had no guard, or that of a later load | The guard knew the progress by its full name | It looks in its own schema. An argument would let any caller choose what it reads with the sink's rights |
-| A migration read a part after it had added a foreign key or an index | Their locks excused the whole transaction | Only the key's own check is excused, and a table without progress |
-| A prepared query read a part after a new start in the same table | Nothing discarded its plan | The guard is made anew |
-| `pg_dump --inserts` failed amid a load | It reads by a query | Its cursor is excused |
+## Wrong guesses
 
-## Cost
+- We first waited by `VACUUM`, as for a new column. That waits for every open writer too. In one test with nineteen sinks in a database, first loads stood behind other sinks' transactions for three minutes.
+  The sink now waits only for other programs' transactions that hold a snapshot, and uses `VACUUM` only if the server has standbys, whose snapshots it cannot see.
+- `to_regclass` after the advisory lock still gave the old name, and stopped a partition in three tests. It takes no lock, and so does not read the catalog's invalidations. The look-up now queries `pg_class`.
 
-Each plan for such a table reads the progress. A prepared statement pays only when it is planned.
-In one run of `pgbench` with the first version, on a busy machine, with two partitions, a look-up by key took 0.38 ms, and 0.30 ms without the guard. Prepared, it took 0.17 ms either way. Many dead letters make the progress larger, which was not timed.
+## What it costs
+
+A long transaction delays the table's name, and the partition that ended the load writes nothing meanwhile. Triggers and subscribers that go by the name need care, as the guide says.
+The error is PostgreSQL's own "relation does not exist", with no hint. Queries of a loaded table no longer pay for a guard.

@@ -22,3 +22,5 @@ A tester of the fix found that a refused comment, as under an event trigger that
 
 **Cost.** One query for each table, at each connection and at the end of a load. A whole table is refused if the function's owner cannot read the progress and the comment is missing,
 as when a role that does not own the statistics has finished the load. The error gives the `ALTER FUNCTION` that ends that.
+
+**Since then** the guard and its tests have gone, and a table is [loaded under another name](../a-table-amid-its-first-load.md).

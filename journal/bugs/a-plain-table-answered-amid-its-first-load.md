@@ -6,8 +6,6 @@
 
 **Cause.** Only the functions for bills and states looked at the progress.
 
-**Fix.** Each query of the table now does, as it is planned. [The design](../a-table-amid-its-first-load.md) has the other options, and the cost.
-
-**Still open.** `COPY TABLE TO` passes the guard by, as `TestCopyGivesNoRowsDuringAFirstLoad` shows.
+**Fix.** At first a guard failed each query as it was planned, which `COPY TABLE TO` passed by. Now the table has another name until it is whole. [The design](../a-table-amid-its-first-load.md) has the other options, and the cost.
 
 **Tests.** `TestAPlainTableGivesNoAnswerDuringItsFirstLoad` and `TestTheUsersOwnTableAndItsBackupGiveNoAnswerWhileTheLoadIsStopped`.

@@ -6,7 +6,9 @@
 
 **Cause.** A dump does not have a view's rows. It has a `REFRESH`, which is a query of the table.
 
-**Still open.** The restore still fails there, since we found no way to let it pass without a wrong answer. The error now says how to leave the view's rows out. The view then fails too, until it is refreshed after the load.
+**Fix.** The guard is gone. A table is [loaded under another name](../a-table-amid-its-first-load.md), and its materialized views are emptied until the user refreshes them, so a dump has no `REFRESH`.
+
+While the guard was there, we had turned these down:
 
 | Option | Why not |
 |---|---|
@@ -16,7 +18,4 @@
 | Have the sink empty such views as a load begins, so that dumps have no `REFRESH` | They are the user's, may have other tables' rows, and could then not be refreshed concurrently |
 | Keep the guard out of dumps | The restored table would answer with a part until a sink ran |
 
-**Tests.** `TestARestoreThatFailsAtAMaterializedViewSaysHowToGoOn` follows the advice to a whole view, for `pg_restore` with and without `-1`, and for a script.
-`TestADumpWithAMaterializedViewIsRestoredAmidAFirstLoad` is expected to fail.
-
-**Cost.** None.
+**Tests.** `TestTheUsersOwnTableAndItsBackupGiveNoAnswerWhileTheLoadIsStopped` restores such a dump in one transaction, from an archive and from a script.

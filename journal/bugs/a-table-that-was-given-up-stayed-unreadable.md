@@ -12,3 +12,5 @@ To take the guard off at the drop would have been simpler, but a report that sti
 **Test.** `TestATableThatIsGivenUpAmidItsLoadSaysHowToGoOn`.
 
 **Cost.** One more read of the progress, for a query that fails anyway.
+
+**Since then** the guard and its tests have gone, and a table is [loaded under another name](../a-table-amid-its-first-load.md).

@@ -9,12 +9,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // The functions cannot work out a typed column from the values, so they cannot tell by themselves whether a table that has been
-// replaced has the right ones. So each closed period has a sum of its bill and one of its state, under the fingerprint of the
-// columns. Those are taken only from tables that the sink has passed, and answers from any others must have them.
+// replaced has the right ones. Nor could they see an edit. So each closed period has a sum of its bill and one of its state, under the
+// fingerprint of the columns. Those are taken only from tables that the sink has passed. Every bill must have its sum, and so must a state from other tables.
 
 // billSumSQL returns a query for the sum of the changes after one timestamp and up to another.
 func (t *table) billSumSQL(from, until string) string {
@@ -37,7 +38,7 @@ func (d *Destination) sumAnswersAt(ctx context.Context, tx pgx.Tx, t *table, fro
 
 const boundsSQL = `ARRAY(SELECT from_ts FROM {closed} UNION SELECT until_ts FROM {closed} ORDER BY 1)`
 
-// sumAnswers gives each closed period its sums for these tables' columns, unless it has them.
+// sumAnswers gives each closed period its sums for these tables' columns, unless it has them. Their count is 1 if the rows were in doubt.
 func (w *writer) sumAnswers(ctx context.Context, some []*table) error {
 	if !w.d.balances() {
 		return nil
@@ -56,10 +57,14 @@ func (w *writer) sumAnswers(ctx context.Context, some []*table) error {
 		if err := w.checkUnlessPassed(ctx, t); err != nil {
 			return err
 		}
+		inDoubt, err := w.isInDoubt(ctx, t)
+		if err != nil {
+			return err
+		}
 		// One pass serves all periods: a version joins the states at its own timestamp, and leaves them at the next one's.
 		// The bounds of the periods cut time into slices, and each slice has the number of the bound that ends it.
 		_, err = w.conn.Exec(ctx, fmt.Sprintf(`INSERT INTO %[1]s
-			SELECT $1::text, bound, 0, $2::bigint, 0, bill, state FROM (
+			SELECT $1::text, bound, 0, $2::bigint, $3::boolean::int, bill, state FROM (
 				SELECT bound, coalesce(bill, 0) AS bill, coalesce(sum(state) OVER (ORDER BY slice), 0) AS state
 				FROM unnest(%[3]s) WITH ORDINALITY b (bound, slice) LEFT JOIN (
 					SELECT width_bucket(ts - 1, %[3]s) + 1 AS slice, sum(bill) AS bill, sum(state::numeric * sign) AS state FROM (
@@ -72,7 +77,7 @@ func (w *writer) sumAnswers(ctx context.Context, some []*table) error {
 			) sums WHERE bound IN (SELECT until_ts FROM %[2]s) ON CONFLICT DO NOTHING`,
 			w.d.sql("{states}"), w.d.sql("{closed}"), w.d.sql(boundsSQL),
 			b.untimedHash(ownName), t.rows, hashOf(sortedByName(t.changeColumns()), ownName), t.changes, b.untimedHash(beforeName)),
-			pgx.QueryExecModeDescribeExec, t.Name+answersSuffix, b.fingerprint())
+			pgx.QueryExecModeDescribeExec, t.Name+answersSuffix, b.fingerprint(), inDoubt)
 		if err != nil {
 			return err
 		}
@@ -80,8 +85,17 @@ func (w *writer) sumAnswers(ctx context.Context, some []*table) error {
 	return nil
 }
 
-// checkBills fails unless a history that has been replaced has the sum of each closed period's bill. Once the sink has passed it, the functions do not look.
-func (w *writer) checkBills(ctx context.Context, t *table) error {
+// isInDoubt reports whether a table's rows are being mended, or await a close that finds them sound.
+func (w *writer) isInDoubt(ctx context.Context, t *table) (bool, error) {
+	var closed int64
+	err := w.conn.QueryRow(ctx, w.d.sql(`SELECT coalesce(max(until_ts), 0) FROM {closed}`)).Scan(&closed)
+	return slices.Contains(w.mending, t.Name) || since(w.partitions, t) >= client.Timestamp(closed) || slices.ContainsFunc(w.partitions, func(p partitionRow) bool {
+		return loadsOf(p.Progress, t) > 0 || p.Marks[t.Name].Doubted >= client.Timestamp(closed)
+	}), err
+}
+
+// checkBills fails unless a history has the sum of each closed period's bill. Suspected says what has befallen it otherwise.
+func (w *writer) checkBills(ctx context.Context, t *table, suspected string) error {
 	var end *time.Time
 	err := w.conn.QueryRow(ctx, fmt.Sprintf(`WITH bills AS (SELECT width_bucket(ts - 1, %[1]s) + 1 AS slice, sum(%[2]s) AS bill FROM %[3]s GROUP BY 1)
 		SELECT min(period_end) FROM unnest(%[1]s) WITH ORDINALITY b (bound, slice) LEFT JOIN bills USING (slice)
@@ -91,8 +105,8 @@ func (w *writer) checkBills(ctx context.Context, t *table) error {
 	if err != nil || end == nil {
 		return err
 	}
-	return sink.Fatal(fmt.Errorf("%s has been replaced, and does not have the changes with which the period that ends at %s was closed; "+
-		"restore all of the sink's tables from one backup, or if that period is to go, prune it", t.changes, end.UTC().Format(time.RFC3339)))
+	return sink.Fatal(fmt.Errorf("%s has been %s, and does not have the changes with which the period that ends at %s was closed; "+
+		"restore all of the sink's tables from one backup, or if that period is to go, prune it", t.changes, suspected, end.UTC().Format(time.RFC3339)))
 }
 
 // countOldPeriods counts each table's changes in the periods that were closed before closes did so. Those must add up to the period's own count.
@@ -123,15 +137,19 @@ func (w *writer) countOldPeriods(ctx context.Context) error {
 		"restore all of the sink's tables from one backup, or if that period is to go, prune it", end.UTC().Format(time.RFC3339)))
 }
 
-// checkUnlessPassed checks a table's typed columns unless some partition has done so in
-// the files that it is in. Nobody can replace it until the caller's transaction ends.
-func (w *writer) checkUnlessPassed(ctx context.Context, t *table) error {
+// anyHasPassed reports whether some partition has found a table sound in the files that it is in. Nobody can replace it until the caller's transaction ends.
+func (w *writer) anyHasPassed(ctx context.Context, t *table) (bool, error) {
 	results, err := w.conn.PgConn().Exec(ctx, fmt.Sprintf(`LOCK TABLE %s, %s IN ACCESS SHARE MODE; SELECT %s`, t.rows, t.changes, t.filesSQL())).ReadAll()
 	if err != nil {
-		return err
+		return false, err
 	}
-	if slices.ContainsFunc(w.partitions, func(p partitionRow) bool { return p.Marks[t.Name].Files == string(results[1].Rows[0][0]) }) {
-		return nil
+	return slices.ContainsFunc(w.partitions, func(p partitionRow) bool { return p.Marks[t.Name].Files == string(results[1].Rows[0][0]) }), nil
+}
+
+// checkUnlessPassed checks a table's typed columns unless anyHasPassed.
+func (w *writer) checkUnlessPassed(ctx context.Context, t *table) error {
+	if passed, err := w.anyHasPassed(ctx, t); passed || err != nil {
+		return err
 	}
 	for _, r := range w.d.relationsOf([]*table{t}) {
 		r.of = w.d.tables[t.Position] // It has the hidden columns too, by which the cells are numbered.

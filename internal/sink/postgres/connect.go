@@ -95,7 +95,7 @@ func withCause(conn *pgx.Conn, err error) error {
 	return err
 }
 
-func (w *writer) classify(err error) error { return classify(withCause(w.conn, err)) }
+func (w *writer) classify(err error) error { return classify(withCause(w.conn, w.explainMissing(err))) }
 
 // parseURL reads the files that a URL names, such as sslrootcert. Each connection calls it, and so takes up renewed ones.
 func parseURL(url string) (*pgx.ConnConfig, error) {

@@ -183,7 +183,7 @@ func (w *writer) checkContents(ctx context.Context, t *table) error {
 		}
 	}
 	if err == nil && replaced && w.d.balances() {
-		err = w.checkBills(ctx, t)
+		err = w.checkBills(ctx, t, "replaced")
 	}
 	if err == nil && !w.d.balances() {
 		err = w.checkTally(ctx, t, replaced)

@@ -80,11 +80,13 @@ func (w *writer) planGuards(ctx context.Context, shown []*table) ([]string, erro
 	if err != nil {
 		return nil, err
 	}
-	more, err := w.planReadersCheck(ctx, check.String()+"(regclass)", "SECURITY INVOKER", checkSnapshot)
+	more, err := w.planFunction(ctx, check.String()+"(regclass)", "bigint LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp", checkSnapshot)
 	if err != nil {
 		return nil, err
 	}
-	statements = append(statements, more...)
+	if len(more) > 0 { // Every reader calls it, whatever the database's default privileges are.
+		statements = append(statements, more[0], fmt.Sprintf(`GRANT EXECUTE ON FUNCTION %s(regclass) TO PUBLIC`, check))
+	}
 	if more, err = w.planTrigger(ctx, closed, refuse, `SELECT false`, periodsKind); err != nil {
 		return nil, err
 	}
@@ -103,23 +105,13 @@ func (w *writer) planGuards(ctx context.Context, shown []*table) ([]string, erro
 		if err != nil {
 			return nil, err
 		}
-		statistics, err := w.planStatistics(ctx, r.name, r.table+"_guard", check)
+		statistics, err := w.planStatistics(ctx, r.name, r.shown().table+"_guard", check)
 		if err != nil {
 			return nil, err
 		}
 		statements = append(append(statements, trigger...), statistics...)
 	}
-	more, err = w.planLoadGuards(ctx)
-	return append(statements, more...), err
-}
-
-// planReadersCheck keeps a function for planStatistics. Every reader calls it, whatever the database's default privileges are.
-func (w *writer) planReadersCheck(ctx context.Context, signature, options, body string) ([]string, error) {
-	statements, err := w.planFunction(ctx, signature, "bigint LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp "+options, body)
-	if len(statements) > 0 {
-		statements = append(statements, fmt.Sprintf(`GRANT EXECUTE ON FUNCTION %s TO PUBLIC`, signature))
-	}
-	return statements, err
+	return statements, nil
 }
 
 // beside returns the name of one of the sink's own functions, in the schema of one of its own tables.
@@ -134,29 +126,21 @@ func (w *writer) guardPartitions(ctx context.Context, table name) error {
 	if err != nil {
 		return err
 	}
-	partitions, err := w.partitionsOf(ctx, table, "true")
-	if err != nil {
+	var partitions []name
+	var p name
+	rows, _ := w.conn.Query(ctx, `SELECT nspname::text, relname::text FROM pg_partition_tree($1::text::regclass)
+		JOIN pg_class c ON c.oid = relid JOIN pg_namespace n ON n.oid = relnamespace WHERE level > 0`, table.String())
+	if _, err := pgx.ForEachRow(rows, []any{&p.schema, &p.table}, func() error { partitions = append(partitions, p); return nil }); err != nil {
 		return err
 	}
 	for _, p := range partitions {
-		statements, err := w.planStatistics(ctx, p, p.short()+"_guard", w.d.beside(closed, "{is_current}"))
+		// Its own name may leave no room for a suffix.
+		statements, err := w.planStatistics(ctx, p, fmt.Sprintf("rangefeed_%016x_guard", xxhash.Sum64String(p.shown().table)), w.d.beside(closed, "{is_current}"))
 		if err = cmp.Or(err, w.alter(ctx, statements)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// short stands for the name of a user's partition, which may leave no room for a suffix.
-func (n name) short() string { return fmt.Sprintf("rangefeed_%016x", xxhash.Sum64String(n.table)) }
-
-// partitionsOf returns those that the user has made of a table, and that meet a condition on pg_class c and pg_namespace n.
-func (w *writer) partitionsOf(ctx context.Context, table name, condition string) (partitions []name, _ error) {
-	var p name
-	rows, _ := w.conn.Query(ctx, `SELECT nspname::text, relname::text FROM pg_partition_tree($1::text::regclass)
-		JOIN pg_class c ON c.oid = relid JOIN pg_namespace n ON n.oid = relnamespace WHERE level > 0 AND `+condition, table.String())
-	_, err := pgx.ForEachRow(rows, []any{&p.schema, &p.table}, func() error { partitions = append(partitions, p); return nil })
-	return partitions, err
 }
 
 func (w *writer) planTrigger(ctx context.Context, table, function name, unchanged, kind string) ([]string, error) {
@@ -176,8 +160,7 @@ func (w *writer) planTrigger(ctx context.Context, table, function name, unchange
 		table, writingSetting, function, literal(unchanged), kind, triggerVersion)}, nil
 }
 
-// planStatistics has each plan for a table call a function, with that table and any further arguments.
-func (w *writer) planStatistics(ctx context.Context, table name, called string, function name, further ...string) ([]string, error) {
+func (w *writer) planStatistics(ctx context.Context, table name, called string, function name) ([]string, error) {
 	table, err := qualify(ctx, w.conn, table)
 	if err != nil {
 		return nil, err
@@ -188,7 +171,6 @@ func (w *writer) planStatistics(ctx context.Context, table name, called string, 
 	if found || err != nil {
 		return nil, err
 	}
-	arguments := strings.Join(append([]string{literal(table.String()) + "::regclass"}, further...), ", ")
 	// A table that was renamed aside still has statistics of this name.
-	return []string{fmt.Sprintf(`DROP STATISTICS IF EXISTS %s; CREATE STATISTICS %[1]s ON (ts + %s(%s)) FROM %s`, statistics, function, arguments, table)}, nil
+	return []string{fmt.Sprintf(`DROP STATISTICS IF EXISTS %s; CREATE STATISTICS %[1]s ON (ts + %s(%s::regclass)) FROM %s`, statistics, function, literal(table.String()), table)}, nil
 }

@@ -54,12 +54,14 @@ func (w *writer) inspect(ctx context.Context) error {
 	return w.checkConstraints(ctx)
 }
 
+var errGone = errors.New("is gone")
+
 // checkColumns returns an error that completes a sentence about the table.
 func (w *writer) checkColumns(r relation, found map[string]actualColumn) error {
 	loaded := w.known().Tables[r.of.Name] != ""
 	switch {
 	case len(found) == 0 && loaded:
-		return errors.New(w.d.sql("is gone, though {progress} says that it is loaded; restore it, or load new tables under another --name"))
+		return fmt.Errorf("%w, though %s says that it is loaded; restore it, or load new tables under another --name", errGone, w.d.sql("{progress}"))
 	case len(found) == 0:
 		return nil
 	}
@@ -216,6 +218,9 @@ func (w *writer) checkUnused(ctx context.Context, r relation) error {
 // checkPartitionUnused is for a partition without progress, which must have no rows either.
 func (w *writer) checkPartitionUnused(ctx context.Context) error {
 	for _, r := range w.d.relations() {
+		if w.known().Tables[r.of.Name] == "" { // The migration makes sure that it is empty.
+			continue
+		}
 		var stored []byte
 		rows, _ := w.conn.Query(ctx, `SELECT key FROM `+r.String())
 		_, err := pgx.ForEachRow(rows, []any{&stored}, func() error {

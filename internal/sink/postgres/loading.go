@@ -1,92 +1,123 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
-	"log/slog"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
-// A first load takes many transactions, in each partition. Until the last, a query of its table fails as it is
-// planned, by the same means as for a new column: see checkSnapshot, and journal/a-table-amid-its-first-load.md.
+// A first load takes many transactions, in each partition. Until the last, the table is hidden under another name, and so are the
+// partitions and views that would show its rows. The catalog alone says which name a table has, so a kill or a restore cannot
+// leave the sink mistaken about that. See journal/a-table-amid-its-first-load.md.
 
-// partialSetting is on in a reader's session that wants the rows so far.
-const partialSetting = "rangefeed.partial"
+// maxIdentifierBytes is where PostgreSQL cuts a name off.
+const maxIdentifierBytes = 63
 
-// loadedSuffix names the statistics after their table.
-const loadedSuffix = "_loaded"
+func (n name) isHidden() bool { return strings.HasPrefix(n.table, hiddenPrefix) }
+func (n name) shown() name    { return name{n.schema, strings.TrimPrefix(n.table, hiddenPrefix)} }
+func (n name) hidden() name   { return name{n.schema, hiddenPrefix + n.shown().table} }
 
-// loadedSQL asks the progress whether each partition has had all of the table $1. It gives null if none has begun.
-const loadedSQL = `SELECT max(partitions) = count(*) FILTER (WHERE progress->'since' ? $1 AND (checkpoint IS NOT NULL OR NOT EXISTS (
-	SELECT FROM jsonb_array_elements(progress->'loads') l WHERE l->'tables' ? $1 AND (l->'again')::boolean IS NOT TRUE))) FROM `
+// hiddenTables returns those that had their hidden names when the writer last looked.
+func (d *Destination) hiddenTables() []*table {
+	return slices.DeleteFunc(slices.Clone(d.tables), func(t *table) bool { return !t.rows.isHidden() })
+}
 
-// loadedNote is the comment on a guard whose table is whole. Any role can read it, even one to which the progress is closed.
-const loadedNote = "Rangefeed has loaded this table in full."
+// presentName returns the name that a table of rows has now. One that does not exist has its own.
+func presentName(ctx context.Context, conn *pgx.Conn, n name) (name, error) {
+	// Within a transaction, to_regclass may answer from a cache that has yet to hear of a rename.
+	var shown, hidden bool
+	err := conn.QueryRow(ctx, `SELECT bool_or(relname = $2), bool_or(relname = $3) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
+		JOIN unnest(CASE $1::name WHEN '' THEN current_schemas(true) ELSE ARRAY[$1] END) WITH ORDINALITY path (nspname, place) USING (nspname)
+		WHERE relname IN ($2, $3) GROUP BY place ORDER BY place LIMIT 1`, n.schema, n.shown().table, n.hidden().table).Scan(&shown, &hidden)
+	switch {
+	case err != nil && !errors.Is(err, pgx.ErrNoRows):
+		return n, err
+	case shown && hidden:
+		return n, sink.Fatal(fmt.Errorf("both %s and %s exist, and the sink uses the second name for the first table until that is loaded; "+
+			"drop or rename the one that the sink is not to write, and start the sink again", n.shown(), n.hidden()))
+	case hidden:
+		return n.hidden(), nil
+	}
+	return n.shown(), nil
+}
 
-// guardsSQL joins the statistics s to the functions f that they call.
-const guardsSQL = `pg_statistic_ext s JOIN pg_depend ON classid = s.tableoid AND objid = s.oid JOIN pg_proc f ON f.tableoid = refclassid AND f.oid = refobjid`
+// findNames takes up the names that some tables have now, and reports whether any has changed.
+func (w *writer) findNames(ctx context.Context, some []*table) (changed bool, _ error) {
+	for _, t := range some {
+		present, err := presentName(ctx, w.conn, t.rows)
+		if err != nil {
+			return changed, err
+		}
+		if present != t.rows {
+			t.rows, changed = present, true
+			w.statements[t.Position] = w.d.statementsFor(t, w.session.Partition)
+		}
+	}
+	return changed, nil
+}
 
-// checkLoaded is the body of a function that takes a relation and its table's name in the file. It fails unless the caller's
-// snapshot has the end of each partition's first load. It finds the progress in its own schema, which may have been renamed.
-// A table whose progress has been dropped is no longer that sink's. If the progress is closed to the function's owner, it goes by loadedNote.
-//
-// ANALYZE and CREATE INDEX evaluate statistics too, and must go on working. They hold none of the locks that a query takes.
-// So must the query that checks a foreign key, which a restore makes, that of pg_dump --inserts, and a TRUNCATE of the table with its progress.
-const checkLoaded = `DECLARE
-	progress regclass;
-	own regprocedure;
-	readable boolean;
-	loaded boolean;
-	dropped boolean;
-	locks text[];
-	callers text;
-	hint text := 'Run every partition of its sink, and see rangefeed status. To read the rows so far, first run SET ` + partialSetting + ` = on.';
-BEGIN
-	IF 'on' IN (current_setting('` + writingSetting + `', true), current_setting('` + partialSetting + `', true)) THEN
-		RETURN 0;
-	END IF;
-	SELECT p.oid, f.oid, has_schema_privilege(pronamespace, 'USAGE') AND has_table_privilege(p.oid, 'SELECT') INTO progress, own, readable
-		FROM ` + guardsSQL + ` LEFT JOIN pg_class p ON relnamespace = pronamespace AND relname = {progress}
-		WHERE stxrelid = $1 AND proname = {function} AND pg_get_userbyid(proowner) = current_user;
-	IF progress IS NULL THEN
-		loaded := FOUND; -- Otherwise the snapshot is older than the guard.
-	ELSIF readable THEN
-		EXECUTE {loaded} || progress INTO loaded USING $2;
-	ELSE
-		loaded := EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = $1 AND obj_description(oid, 'pg_statistic_ext') = '` + loadedNote + `');
-	END IF;
-	IF loaded THEN
-		RETURN 0;
-	END IF;
-	GET DIAGNOSTICS callers = PG_CONTEXT;
-	locks := ARRAY(SELECT mode FROM pg_locks WHERE pid = pg_backend_pid() AND relation = $1);
-	IF NOT locks && '{AccessShareLock, RowShareLock, RowExclusiveLock}' OR callers LIKE '%SELECT fk."% fk LEFT OUTER JOIN % pk ON ( pk."%'
-		OR loaded IS NULL AND locks @> '{AccessExclusiveLock, ShareLock}' OR starts_with(current_query(), 'DECLARE _pg_dump_cursor ')
-	THEN
-		RETURN 0;
-	END IF;
-	IF progress IS NOT NULL AND NOT readable THEN
-		RAISE EXCEPTION 'the table % has not been loaded in full, as far as the role % can tell', $1, current_user
-			USING DETAIL = format('That role owns the function which checks the load, and may not read %s.', progress),
-			HINT = format('Give the function to the role of the sink: ALTER FUNCTION %s OWNER TO that_role', own);
-	ELSIF readable THEN
-		EXECUTE 'SELECT bool_or(progress->''dropped'' ? $1) FROM ' || progress INTO dropped USING $2;
-	END IF;
-	IF dropped THEN
-		RAISE EXCEPTION 'the table % was given up with --drop, and has only the rows that had been loaded by then', $1
-			USING HINT = 'Drop the table, or to read those rows, first run SET ` + partialSetting + ` = on. To keep it as it is for all readers, run DROP STATISTICS ' || (
-				SELECT string_agg(format('%s.%I', stxnamespace::regnamespace, stxname), ', ') FROM ` + guardsSQL + `
-				WHERE f.oid = own AND (stxrelid = $1 OR stxrelid IN (SELECT relid FROM pg_partition_tree($1))));
-	END IF;
-	IF starts_with(current_query(), 'REFRESH MATERIALIZED VIEW ') THEN
-		hint := 'Refresh the view once every partition of the sink has loaded the table. A restore that goes on past this error lacks only the rows of the view. ' ||
-			'If it has stopped, take out the REFRESH from its script, or give pg_restore -L this list, which leaves all such views to be refreshed: pg_restore -l DUMP | grep -v "MATERIALIZED VIEW DATA"';
-	END IF;
-	RAISE EXCEPTION 'the table % has not been loaded in full, or had not been when this transaction began', $1
-		USING DETAIL = {progress} || ' does not have the end of its first load for every partition.', HINT = hint;
-END`
+// pinNames keeps other partitions from showing a table until the open transaction ends.
+func (w *writer) pinNames(ctx context.Context) error {
+	hidden := w.d.hiddenTables()
+	if len(hidden) == 0 || w.stored.Version == 0 { // No table is shown before every partition has joined.
+		return nil
+	}
+	if _, err := w.conn.Exec(ctx, `SELECT pg_advisory_xact_lock_shared($1)`, w.d.lockOf("names")); err != nil {
+		return err
+	}
+	_, err := w.findNames(ctx, hidden)
+	return err
+}
+
+// unlessRenamed classifies the error of a step that has not pinned the names. A new connection cures it if a table has been renamed meanwhile.
+func (w *writer) unlessRenamed(ctx context.Context, err error) error {
+	if err == nil || w.statements == nil {
+		return w.classify(err)
+	}
+	err = w.classify(err)
+	if changed, _ := w.findNames(ctx, w.d.tables); changed && (inClass(err, undefinedTable) || errors.Is(err, errGone)) {
+		return errors.New("another partition has just renamed a table")
+	}
+	return err
+}
+
+// explainMissing advises a user whose trigger names a table that is hidden.
+func (w *writer) explainMissing(err error) error {
+	pg, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || pg.Code != undefinedTable || pg.Where == "" {
+		return err
+	}
+	for _, t := range w.d.hiddenTables() {
+		if strings.Contains(pg.Message, t.rows.shown().table) {
+			return fmt.Errorf("%w; that table is named %s until it is loaded, so have your trigger go by TG_RELID, or add the trigger after the load", err, t.rows)
+		}
+	}
+	return err
+}
+
+// asNamedNow returns the destination with the names that its tables have now. It is for Follow, since the writer changes those of d.
+func (d *Destination) asNamedNow(ctx context.Context, conn *pgx.Conn) (*Destination, error) {
+	named := &Destination{cfg: d.cfg, set: d.set, own: d.own, ownNames: d.ownNames, schema: d.schema}
+	for _, described := range d.set.Tables {
+		t, err := newTable(described)
+		if err != nil {
+			return nil, err
+		}
+		if t.rows, err = presentName(ctx, conn, t.rows); err != nil {
+			return nil, err
+		}
+		named.tables = append(named.tables, t)
+	}
+	return named, nil
+}
 
 // isLoaded reports whether every partition has had all of a table.
 func (w *writer) isLoaded(t *table) bool {
@@ -94,91 +125,182 @@ func (w *writer) isLoaded(t *table) bool {
 		!slices.ContainsFunc(w.partitions, func(p partitionRow) bool { return p.Progress.Unanswered(t.Name) })
 }
 
-// A loadGuard is the statistics on a table, or on a partition that the user has made of it.
-type loadGuard struct{ on, statistics name }
+// isExposed reports whether a table has its own name, and only a part of its rows.
+func (w *writer) isExposed(t *table) bool { return !t.rows.isHidden() && !w.isLoaded(t) }
 
-// loadGuardsOf returns those that this role can give a table.
-func (w *writer) loadGuardsOf(ctx context.Context, table name) ([]loadGuard, error) {
-	table, err := qualify(ctx, w.conn, table)
+// A window is a relation that shows a table's rows: the table itself, a partition of it, or a view.
+type window struct {
+	Schema, Name string
+	Materialized bool
+	Renamable    bool // By the sink's role.
+	Shared       bool // Whether it also shows another table that is hidden.
+}
+
+func (v window) name() name { return name{v.Schema, v.Name} }
+
+// windowsOn begins with the table itself.
+func (w *writer) windowsOn(ctx context.Context, t *table) ([]window, error) {
+	rows, _ := w.conn.Query(ctx, `
+		WITH RECURSIVE shows (root, id) AS (
+			SELECT oid, oid FROM pg_class c WHERE oid = $1::text::regclass
+				OR starts_with(relname, $2) AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'rangefeed' AND tgparentid = 0)
+			UNION SELECT root, next FROM shows, LATERAL (
+				SELECT inhrelid FROM pg_inherits WHERE inhparent = id
+				UNION SELECT ev_class FROM pg_depend JOIN pg_rewrite r ON r.tableoid = classid AND r.oid = objid
+				WHERE refclassid = 'pg_class'::regclass AND refobjid = id AND ev_type = '1') n (next))
+		SELECT nspname::text, relname::text, relkind = 'm', pg_has_role(relowner, 'USAGE') AND has_schema_privilege(n.oid, 'CREATE') AND has_schema_privilege(n.oid, 'USAGE'),
+		       id <> root AND EXISTS (SELECT FROM shows other WHERE other.id = s.id AND other.root <> s.root)
+		FROM shows s JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
+		WHERE root = $1::text::regclass AND c.relpersistence <> 't' ORDER BY id <> root, id`, t.rows.String(), hiddenPrefix)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[window])
+}
+
+func renaming(from, to name) string {
+	return fmt.Sprintf(`ALTER TABLE %s RENAME TO %s`, from, quote(to.table))
+}
+
+// planHiding returns the statements that hide a table, or the reason why it cannot be hidden.
+func (w *writer) planHiding(ctx context.Context, t *table) ([]string, error) {
+	windows, err := w.windowsOn(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	partitions, err := w.partitionsOf(ctx, table, `pg_has_role(relowner, 'USAGE') AND has_schema_privilege(n.oid, 'CREATE')`)
-	var guards []loadGuard
-	for _, p := range partitions {
-		guards = append(guards, loadGuard{p, name{p.schema, p.short() + loadedSuffix}})
+	refuse := func(format string, args ...any) error {
+		return sink.Fatal(fmt.Errorf("the table %s is loaded under the name %s, so that nobody reads a part of it; nothing has been changed, because %s",
+			t.rows, t.rows.hidden(), fmt.Sprintf(format, args...)))
 	}
-	return append(guards, loadGuard{table, table.plus(loadedSuffix)}), err
+	var publications *string
+	err = w.conn.QueryRow(ctx, `SELECT string_agg(quote_ident(pubname), ', ') FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE prrelid = $1::text::regclass`,
+		t.rows.String()).Scan(&publications)
+	if err != nil {
+		return nil, err
+	}
+	if publications != nil {
+		return nil, refuse("the subscribers of %s would not know that name: take the table out of the publication, and add it once it is loaded", *publications)
+	}
+	var statements []string
+	for _, v := range windows {
+		switch n := v.name(); {
+		case n.isHidden():
+			continue
+		case !v.Renamable:
+			return nil, refuse("%s shows its rows, and the sink's role may not rename that: make the role its owner, with USAGE and CREATE on its schema, or for a view, create it once the table is loaded", n)
+		case len(n.hidden().table) > maxIdentifierBytes:
+			return nil, refuse("%s shows its rows, and must be renamed likewise: give it a name of at most %d bytes", n, maxIdentifierBytes-len(hiddenPrefix))
+		case v.Materialized: // Otherwise a restore would fill it from a part of the table.
+			statements = append(statements, fmt.Sprintf(`REFRESH MATERIALIZED VIEW %s WITH NO DATA`, n))
+		}
+		statements = append(statements, renaming(v.name(), v.name().hidden()))
+	}
+	return statements, nil
 }
 
-// dropLoadGuards is for a table that is to be loaded anew. Making its guards again discards the plans that have passed the earlier ones.
-func (w *writer) dropLoadGuards(ctx context.Context, table name) error {
-	guards, err := w.loadGuardsOf(ctx, table)
+// hideUnloaded is a step of a migration.
+func (w *writer) hideUnloaded(ctx context.Context) error {
+	for _, t := range w.d.tables {
+		if !w.isExposed(t) {
+			continue
+		}
+		statements, err := w.planHiding(ctx, t)
+		if err = cmp.Or(err, w.alter(ctx, statements)); err != nil {
+			return err
+		}
+	}
+	_, err := w.findNames(ctx, w.d.tables)
+	return err
+}
+
+// showLoaded gives their own names to the hidden tables that every partition has loaded. It must be called outside a transaction.
+func (w *writer) showLoaded(ctx context.Context) (err error) {
+	hidden := w.d.hiddenTables()
+	if len(hidden) == 0 {
+		return nil
+	}
+	if w.partitions, err = w.d.readPartitions(ctx, w.conn); err != nil {
+		return err
+	}
+	loaded := slices.DeleteFunc(hidden, func(t *table) bool { return !w.isLoaded(t) })
+	if len(loaded) == 0 {
+		return nil
+	}
+	if err := w.awaitSnapshotsOfLoad(ctx, loaded); err != nil {
+		return err
+	}
+	return pgx.BeginTxFunc(ctx, w.conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) (err error) {
+		if _, err := w.conn.Exec(ctx, fmt.Sprintf(`%s%s; SELECT pg_advisory_xact_lock(%d)`, limitOnlyLockWaits, lockSchema, w.d.lockOf("names"))); err != nil {
+			return err
+		}
+		if w.partitions, err = w.d.readPartitions(ctx, w.conn); err != nil {
+			return err
+		}
+		if !w.d.isCurrent(w.partitions) {
+			return errTablesChanged
+		}
+		if _, err := w.findNames(ctx, loaded); err != nil {
+			return err
+		}
+		for _, t := range loaded {
+			if err := w.show(ctx, t); err != nil {
+				return fmt.Errorf("give the loaded table %s its name, which the next start tries again: %w", t.rows, err)
+			}
+		}
+		shown, _, err := w.shownTables(ctx)
+		if err != nil {
+			return err
+		}
+		statements, err := w.planFunctions(ctx, shown) // They name the tables.
+		return cmp.Or(err, w.alter(ctx, statements))
+	})
+}
+
+func (w *writer) show(ctx context.Context, t *table) error {
+	if !t.rows.isHidden() { // Another partition was quicker.
+		return nil
+	}
+	windows, err := w.windowsOn(ctx, t)
 	if err != nil {
 		return err
 	}
 	var statements []string
-	for _, g := range guards {
-		statements = append(statements, `DROP STATISTICS IF EXISTS `+g.statistics.String())
+	for _, v := range windows {
+		if n := v.name(); n.isHidden() && !v.Shared {
+			statements = append(statements, renaming(n, n.shown()))
+		}
 	}
-	return w.alter(ctx, statements)
+	if err := w.alter(ctx, statements); err != nil {
+		return err
+	}
+	_, err = w.findNames(ctx, []*table{t})
+	return err
 }
 
-// noteLoads gives loadedNote to the guards of whole tables, and takes it from the others, as after a restore. It runs in no
-// transaction, and after the commit that ends a load, so of the partitions that end theirs together at least one sees all.
-func (w *writer) noteLoads(ctx context.Context) error {
-	for _, t := range w.d.tables {
-		rows, _ := w.conn.Query(ctx, `SELECT format('COMMENT ON STATISTICS %s.%I IS %L', stxnamespace::regnamespace, stxname, note)
-			FROM `+guardsSQL+`, (SELECT CASE WHEN loaded THEN '`+loadedNote+`' END FROM (`+loadedSQL+w.d.sql(`{progress}`)+`) p (loaded)) n (note)
-			WHERE proname = $2 AND (stxrelid = $3::text::regclass OR stxrelid IN (SELECT relid FROM pg_partition_tree($3::text::regclass)))
-			AND pg_has_role(stxowner, 'USAGE') AND has_schema_privilege(stxnamespace, 'USAGE') AND obj_description(s.oid, 'pg_statistic_ext') IS DISTINCT FROM note`,
-			t.Name, w.d.own.table+ownSuffixes["{is_loaded}"], t.rows.String())
-		statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
-		if err != nil {
-			return err
-		}
-		for _, statement := range statements {
-			// An event trigger may refuse it. The sink goes on, since a guard that can read the progress needs no comment.
-			if _, err := w.conn.Exec(ctx, statement); err != nil && w.conn.IsClosed() {
-				return err
-			} else if err != nil {
-				slog.Warn("the comment that says whether a table is whole was refused; the next connection tries again", "table", t.Name, "error", err)
-			}
-		}
+// awaitSnapshotsOfLoad returns once no snapshot is left that has only a part of these tables. A rename shows to those too.
+func (w *writer) awaitSnapshotsOfLoad(ctx context.Context, loaded []*table) error {
+	var names []string
+	for _, t := range loaded {
+		names = append(names, t.rows.hidden().String())
 	}
-	return nil
-}
-
-// planLoadGuards returns the statements that guard the tables which are not loaded yet. A guard stays
-// afterwards, for the transactions that began sooner. The history needs none, since it is whole up to each checkpoint.
-func (w *writer) planLoadGuards(ctx context.Context) ([]string, error) {
-	loading := slices.DeleteFunc(slices.Clone(w.d.tables), w.isLoaded)
-	if len(loading) == 0 {
-		return nil, nil
+	var after string
+	var written, hasStandbys bool // A table that has never had a row is the same in every snapshot.
+	err := w.conn.QueryRow(ctx, `SELECT pg_current_xact_id()::xid::text,
+		EXISTS (SELECT FROM unnest($1::text[]) n, LATERAL (SELECT to_regclass(n) UNION SELECT relid FROM pg_partition_tree(to_regclass(n))) r (id) WHERE pg_relation_size(id) > 0),
+		EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL) OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')`,
+		names).Scan(&after, &written, &hasStandbys)
+	if err != nil || !written {
+		return err
 	}
-	progress, err := qualify(ctx, w.conn, w.d.own.plus(ownSuffixes["{progress}"]))
-	if err != nil {
-		return nil, err
+	const warning = "the loaded tables wait for the transactions that began before the load ended"
+	if hasStandbys { // Only VACUUM reaches their snapshots. It also waits for every writer, which would be needless otherwise.
+		return w.awaitOldSnapshots(ctx, warning, func(ctx context.Context) (gone bool, err error) {
+			err = w.conn.QueryRow(ctx, `SELECT age(relfrozenxid) < age($1::text::xid) FROM pg_class WHERE oid = $2::text::regclass`, after, w.d.sql("{progress}")).Scan(&gone)
+			return gone, err
+		})
 	}
-	check := w.d.beside(progress, "{is_loaded}")
-	body := strings.NewReplacer("{progress}", literal(progress.table), "{function}", literal(check.table), "{loaded}", literal(loadedSQL)).Replace(checkLoaded)
-	// It runs with the sink's rights, so that readers need none on the progress.
-	statements, err := w.planReadersCheck(ctx, check.String()+"(regclass, text)", "SECURITY DEFINER SET jit = off", body)
-	if err != nil {
-		return nil, err
-	}
-	for _, t := range loading {
-		guards, err := w.loadGuardsOf(ctx, t.rows)
-		if err != nil {
-			return nil, err
-		}
-		for _, g := range guards {
-			more, err := w.planStatistics(ctx, g.on, g.statistics.table, check, literal(t.Name))
-			if err != nil {
-				return nil, err
-			}
-			statements = append(statements, more...)
-		}
-	}
-	return statements, nil
+	var readers []string // The transactions that have had a snapshot at every look.
+	return await(ctx, warning, func(ctx context.Context) (bool, error) {
+		err := w.conn.QueryRow(ctx, `SELECT ARRAY(SELECT virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)
+			WHERE datname = current_database() AND backend_xmin IS NOT NULL AND usesysid IS NOT NULL AND application_name <> current_setting('application_name')
+			AND virtualxid = virtualtransaction AND ($1::text[] IS NULL OR virtualxid = ANY($1)))`, readers).Scan(&readers)
+		return len(readers) == 0, err
+	})
 }

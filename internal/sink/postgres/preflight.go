@@ -20,6 +20,9 @@ func (w *writer) preflight(ctx context.Context) error {
 		return err
 	}
 	for _, r := range w.d.relations() {
+		if err := w.checkHideable(ctx, r); err != nil {
+			return err
+		}
 		if w.known().Tables[r.of.Name] == "" {
 			if err := w.checkCreatable(ctx, r); err != nil {
 				return err
@@ -34,6 +37,17 @@ func (w *writer) preflight(ctx context.Context) error {
 		}
 	}
 	return w.checkFillable(ctx)
+}
+
+func (w *writer) checkHideable(ctx context.Context, r relation) error {
+	if r.isHistory() || !w.isExposed(r.of) {
+		return nil
+	}
+	found, err := exists(ctx, w.conn, r.name)
+	if found {
+		_, err = w.planHiding(ctx, r.of)
+	}
+	return err
 }
 
 func (w *writer) checkCreatable(ctx context.Context, r relation) error {

@@ -18,7 +18,7 @@ import (
 // under another name. The second gives it its own, once no snapshot from before the first is left.
 
 const (
-	// hiddenPrefix begins the name of a hidden column. By itself it names a column that stands before those, with a
+	// hiddenPrefix begins the name of a hidden column, table or view. By itself it names a column that stands before those, with a
 	// word in every row. So a COPY that names no columns has neither the old shape nor the new one while they are hidden.
 	hiddenPrefix = "unready:"
 
@@ -81,8 +81,8 @@ func (w *writer) mayReveal(ctx context.Context) (may bool, err error) {
 	return may, err
 }
 
-// awaitOldSnapshots returns once mayReveal is true. It must be called outside a transaction.
-func (w *writer) awaitOldSnapshots(ctx context.Context) error {
+// awaitOldSnapshots returns once gone, which goes by the age of the table of progress, is true. It must be called outside a transaction.
+func (w *writer) awaitOldSnapshots(ctx context.Context, warning string, gone func(context.Context) (bool, error)) error {
 	var mayVacuum bool
 	err := w.conn.QueryRow(ctx, `SELECT pg_has_role(relowner, 'USAGE') OR pg_has_role(datdba, 'USAGE') FROM pg_class c, pg_database
 		WHERE c.oid = $1::text::regclass AND datname = current_database()`, w.d.sql("{progress}")).Scan(&mayVacuum)
@@ -90,22 +90,28 @@ func (w *writer) awaitOldSnapshots(ctx context.Context) error {
 		return err
 	}
 	if !mayVacuum { // VACUUM would only warn.
-		return sink.Fatal(errors.New(w.d.sql("to finish adding columns, the sink must vacuum {progress}; give it to the sink's role with ALTER TABLE ... OWNER TO, and start the sink again")))
+		return sink.Fatal(errors.New(w.d.sql("to finish a load or to add columns, the sink must vacuum {progress}; give it to the sink's role with ALTER TABLE ... OWNER TO, and start the sink again")))
 	}
 	if _, err := w.conn.Exec(ctx, outlastDeferredCleanup); err != nil {
 		return err
 	}
+	return await(ctx, warning, func(ctx context.Context) (bool, error) {
+		if _, err := w.conn.Exec(ctx, w.d.sql(`VACUUM (FREEZE, TRUNCATE false) {progress}`)); err != nil {
+			return false, err
+		}
+		return gone(ctx)
+	})
+}
+
+// await looks again and again whether some snapshots are gone, and now and then logs a warning.
+func await(ctx context.Context, warning string, gone func(context.Context) (bool, error)) error {
 	reported := time.Now()
 	for pause := minRevealPause; ; pause = min(2*pause, maxRevealPause) {
-		if _, err := w.conn.Exec(ctx, w.d.sql(`VACUUM (FREEZE, TRUNCATE false) {progress}`)); err != nil {
-			return err
-		}
-		if may, err := w.mayReveal(ctx); may || err != nil {
+		if done, err := gone(ctx); done || err != nil {
 			return err
 		}
 		if time.Since(reported) >= revealReportInterval {
-			slog.Warn("the new columns wait for the transactions that began before they were filled in; " +
-				"look for the oldest in pg_stat_activity, pg_stat_replication, pg_replication_slots and pg_prepared_xacts")
+			slog.Warn(warning + "; look for the oldest in pg_stat_activity, pg_stat_replication, pg_replication_slots and pg_prepared_xacts")
 			reported = time.Now()
 		}
 		select {

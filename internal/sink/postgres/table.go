@@ -109,7 +109,8 @@ const (
 // rows, and with Config.History its changes and functions for closed periods.
 type table struct {
 	*tables.Table
-	rows, changes name
+	rows    name // Hidden until the first load has ended. See loading.go.
+	changes name
 
 	key    column
 	values []column // Of the rows: value, and for tables.Any value_bytes.
@@ -126,6 +127,9 @@ func newTable(t *tables.Table) (*table, error) {
 	}
 	if len(rows.table) == 1 || slices.Contains(subqueryNames, rows.table) {
 		return nil, fmt.Errorf("the table's name is %q, and must not be one character or any of %s, which the sink's own SQL uses", rows.table, strings.Join(subqueryNames, ", "))
+	}
+	if rows.isHidden() {
+		return nil, fmt.Errorf("the table's name is %q, and must not begin with %s, which the sink uses during a load", rows.table, hiddenPrefix)
 	}
 	key := column{name: "key", sqlType: textType, notNull: true, cell: keyCell}
 	if t.Key == tables.Bytes {
