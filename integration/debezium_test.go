@@ -98,9 +98,17 @@ func TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice(t *testing.T) {
 	sameLines(t, flinkTotals(t, k.Addr), "[east, 5123.40]")
 
 	// Flink would round this to the type that the job declares.
-	must(t, os.WriteFile(file, []byte(strings.Replace(block(t, "tables.md", "yaml"), "decimal(12,2)", "decimal(13,3)", 1)), 0o600))
-	step("0/2 1/2", map[string]string{"invoice/5": "5000.005"}, "--reader-scale=invoices.amount=3")
-	sameLines(t, flinkTotals(t, k.Addr), "[east, null]")
+	wide := strings.NewReplacer("decimal(12,2)", "decimal(13,3)", "  invoices:\n", "  invoices:\n    topic: wide\n")
+	must(t, os.WriteFile(file, []byte(wide.Replace(block(t, "tables.md", "yaml"))), 0o600))
+	kafkaSystem{Kafka: k}.deleteTopics(t, "invoices", "invoices.checkpoints")
+	step("0/2 1/2", map[string]string{"invoice/5": "5000.005"}, "--resend=invoices")
+	setting, guide := flinkGuide(t, k.Addr)
+	guide[0] = strings.Replace(guide[0], "'invoices'", "'wide'", 1)
+	sameLines(t, flinkRows(t, setting, guide), "[east, null]")
+	for i := range guide {
+		guide[i] = strings.ReplaceAll(guide[i], "(12,2)", "(13,3)")
+	}
+	sameLines(t, flinkRows(t, setting, guide), "[east, 5123.405]")
 }
 
 // guideSink returns a function that commits some amounts, and then runs the guide's sink up to them.

@@ -144,7 +144,8 @@ func follows(checkpoint, change *kgo.Record) bool {
 
 func (k kafkaSystem) readTopic(t testing.TB, topic string, r *replay, envelopes *envelopeReader) {
 	var checkpoints []event
-	changes, byKey := map[int32][]placed{}, kgo.StickyKeyPartitioner(nil).ForTopic(topic)
+	var all []placed
+	changes := map[int32][]placed{}
 	k.consume(t, topic, func(record *kgo.Record) {
 		var e event
 		if record.Value == nil {
@@ -163,10 +164,8 @@ func (k kafkaSystem) readTopic(t testing.TB, topic string, r *replay, envelopes 
 			checkpoints = append(checkpoints, e)
 			return
 		}
-		if int32(byKey.Partition(record, topicPartitions)) != record.Partition {
-			t.Fatalf("key %q is on partition %d", record.Key, record.Partition)
-		}
 		c := e.change()
+		all = append(all, placed{c, record})
 		if r.add(t, c); !c.Row {
 			changes[record.Partition] = append(changes[record.Partition], placed{c, record})
 		}
@@ -178,11 +177,25 @@ func (k kafkaSystem) readTopic(t testing.TB, topic string, r *replay, envelopes 
 			checkpoints = append(checkpoints, e)
 		})
 	}
-	checkCheckpoints(t, checkpoints, changes)
+	k.checkCheckpoints(t, checkpoints, changes)
+	writer, err := client.ParsePartition(checkpoints[0].Partition)
+	must(t, err)
+	byKey, homes := kgo.StickyKeyPartitioner(nil).ForTopic(topic), map[string]int32{}
+	for _, c := range all {
+		home, seen := homes[string(c.Key)]
+		if writer.Of == 1 {
+			home = int32(byKey.Partition(c.record, topicPartitions))
+		} else if !seen {
+			home = c.record.Partition
+		}
+		if homes[string(c.Key)], writer.Index = home, uint32(home)%writer.Of; c.record.Partition != home || !writer.Contains(c.Key) {
+			t.Fatalf("key %q is on partition %d", c.Key, c.record.Partition)
+		}
+	}
 }
 
 // checkCheckpoints holds each partition's checkpoints to the feed's promises.
-func checkCheckpoints(t testing.TB, checkpoints []event, changes map[int32][]placed) {
+func (k kafkaSystem) checkCheckpoints(t testing.TB, checkpoints []event, changes map[int32][]placed) {
 	type lane struct { // What one sink writes to one partition of the topic.
 		partition int32
 		sink      client.Partition
@@ -215,7 +228,13 @@ func checkCheckpoints(t testing.TB, checkpoints []event, changes map[int32][]pla
 	}
 	for l := range latest {
 		uncovered := slices.ContainsFunc(changes[l.partition][next[l]:], func(c placed) bool { return l.sink.Contains(c.Key) })
-		if uncovered || len(latest) != topicPartitions*int(l.sink.Of) {
+		lanes := max(topicPartitions, int(l.sink.Of))
+		if k.debezium { // Its checkpoints list the other writers' partitions too, with no changes.
+			lanes *= int(l.sink.Of)
+		} else if uint32(l.partition)%l.sink.Of != l.sink.Index {
+			t.Fatalf("partition %d has checkpoints of %v", l.partition, l.sink)
+		}
+		if uncovered || len(latest) != lanes {
 			t.Fatalf("not every partition ends with checkpoints: %v", latest)
 		}
 	}

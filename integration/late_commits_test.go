@@ -166,7 +166,7 @@ func TestKafkasPartitionsAllStopIfTheBrokerForgetsTheAbortOfALostTransaction(t *
 	}
 	k.Crash()
 	k.LoseMarker(progress, 0)
-	for partition := range topicPartitions { // Each has a checkpoint.
+	for partition := 0; partition < topicPartitions; partition += 2 { // Each of its own has a checkpoint.
 		k.LoseMarker(name, partition)
 	}
 	k.Start()

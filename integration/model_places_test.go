@@ -347,7 +347,7 @@ func (d *modelDatabase) letters() []string {
 	return keys
 }
 
-// modelTopics is Kafka, with one partition in each topic.
+// modelTopics is Kafka, with one partition in each topic for each of the sink's.
 type modelTopics struct {
 	s        *story
 	broker   kafkaSystem
@@ -372,8 +372,15 @@ func (k *modelTopics) cure() {}
 // past has nothing, since a killed sink's open transaction holds readers up. Its records will all be there later.
 func (k *modelTopics) past() []modelAnswer { return nil }
 
-func (k *modelTopics) deleteTopic() {
-	topic := k.s.table(pick(k.s, k.s.tables...))
+func (k *modelTopics) deleteTopic() { k.delete(k.s.topic(pick(k.s, k.s.tables...))) }
+
+func (k *modelTopics) move(table string) {
+	k.delete(k.s.topic(table))
+	k.s.topics[table] = k.s.table(k.s.newName("moved"))
+	k.s.orderResend(table)
+}
+
+func (k *modelTopics) delete(topic string) {
 	k.s.note("delete topic %s", topic)
 	_, err := k.admin.DeleteTopics(k.s.Context(), topic, topic+".checkpoints")
 	must(k.s, err)
@@ -428,7 +435,7 @@ func (k *modelTopics) present(until client.Timestamp) (tables map[string]map[str
 			must(k.s, json.Unmarshal(r.Value, &m))
 			switch {
 			case m.Type == "checkpoint" && k.debezium:
-				m.offset = m.Marks[0].Offset
+				m.offset = m.Marks[m.Partition[0]-'0'].Offset
 			case k.debezium:
 				must(k.s, json.Unmarshal(r.Key, &m))
 				if m.Columns = m.After; m.Source.Snapshot == "false" {
@@ -441,8 +448,8 @@ func (k *modelTopics) present(until client.Timestamp) (tables map[string]map[str
 				k.s.Fatalf("the change of %s at %s comes twice, or after a later one", m.Key, m.TS)
 			}
 		}
-		if k.broker.consume(k.s, k.s.table(table), sort); k.debezium {
-			k.broker.consume(k.s, k.s.table(table)+".checkpoints", sort)
+		if k.broker.consume(k.s, k.s.topic(table), sort); k.debezium {
+			k.broker.consume(k.s, k.s.topic(table)+".checkpoints", sort)
 		}
 		reached := 0
 		for _, c := range checkpoints {

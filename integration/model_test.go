@@ -51,7 +51,7 @@ func TestModel(t *testing.T) {
 				tell := func(name string, seed uint64, simple bool) {
 					t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
 						t.Parallel()
-						s := &story{T: t, lab: l, random: rand.New(rand.NewPCG(seed, 0)), name: fmt.Sprint(name, seed), simple: simple, given: map[string]string{}}
+						s := &story{T: t, lab: l, random: rand.New(rand.NewPCG(seed, 0)), name: fmt.Sprint(name, seed), simple: simple, given: map[string]string{}, topics: map[string]string{}}
 						s.place = open(s)
 						s.tell()
 					})
@@ -117,8 +117,9 @@ type story struct {
 	tables []string
 	lines  string // The name of the lines' table, which is another after each drop.
 	wide   bool
-	fees   []string // Further columns.
-	named  int      // How many names have been used up.
+	fees   []string          // Further columns.
+	named  int               // How many names have been used up.
+	topics map[string]string // Of the tables that have been moved to another.
 
 	// The command line.
 	deadLetters bool
@@ -306,6 +307,8 @@ func (s *story) addOrDropTypo() {
 	}
 }
 
+func (s *story) topic(table string) string { return cmp.Or(s.topics[table], s.table(table)) }
+
 func (s *story) resend() { s.orderResend(pick(s, s.tables...)) }
 
 func (s *story) orderResend(table string) {
@@ -331,7 +334,7 @@ func (s *story) start(part int, until client.Timestamp, more ...string) *process
 	}
 	text, file := "tables:\n", filepath.Join(s.TempDir(), "tables.yaml")
 	for _, table := range s.tables {
-		text += fmt.Sprintf("  %s: {pattern: '%s/%s', columns: {%s}}\n", s.table(table), s.name, s.pattern(table), columns)
+		text += fmt.Sprintf("  %s: {topic: %s, pattern: '%s/%s', columns: {%s}}\n", s.table(table), s.topic(table), s.name, s.pattern(table), columns)
 	}
 	must(s, os.WriteFile(file, []byte(text), 0o600))
 	flags := append([]string{"--partition", fmt.Sprint(part, "/", s.parts), "--until", until.String(), fmt.Sprint("--dead-letter=", s.deadLetters)}, s.discards...)
@@ -467,6 +470,7 @@ type advice struct {
 
 func modelAdvice() []advice {
 	return []advice{
+		{regexp.MustCompile(`has had the column .* --resend (\w+)`), func(s *story, found []string) { s.place.(*modelTopics).move(found[1]) }},
 		{regexp.MustCompile(`--resend (\w+)`), func(s *story, found []string) { s.orderResend(found[1]) }},
 		{regexp.MustCompile(`has the column (\S+) \(.*see "Changing the file"`), func(s *story, found []string) { s.drops = append(s.drops, s.table(found[1])) }},
 		{regexp.MustCompile(`the table (\w+) would begin after the dead letter`), func(s *story, found []string) {

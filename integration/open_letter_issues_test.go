@@ -58,19 +58,17 @@ func TestCuredLettersGetANewColumnOnceInKafka(test *testing.T) {
 	test.Parallel()
 	k := startKafka(test, true)
 	t := &typedTrial{T: test, lab: startLab(test), system: k, name: "cured", file: filepath.Join(test.TempDir(), "tables.yaml")}
-	sync := func(flags ...string) {
-		t.start(append(flags, "--dead-letter", "--until", t.lab.now(t).String())...).expectExit(t, 0, "")
-	}
-	t.declare(`amount: "decimal(12,2)"`)
+	sync := func() { t.start("--dead-letter", "--until", t.lab.now(t).String()).expectExit(t, 0, "") }
+	t.declare(`amount: "decimal(13,3) not null"`)
 	writes := map[string]string{"cured/invoice/15": `{"amount":1,"miles":"far"}`}
 	for id := 1000; id < 2000; id++ {
-		writes[fmt.Sprint("cured/invoice/", id)] = `{"amount":1.005,"miles":1}`
+		writes[fmt.Sprint("cured/invoice/", id)] = `{"miles":1}`
 	}
 	must(t, t.lab.commit(t.Context(), writes))
 	t.from = t.lab.now(t)
 	sync()
 	t.declare(`amount: "decimal(13,3)", miles: bigint`)
-	sync("--reader-scale=invoices.amount=3")
+	sync()
 	sameLines(test, k.deadLetters(t, t.name, ""), "cured/invoice/15")
 	var rows, miles int
 	k.consume(t, "cured-invoices", func(r *kgo.Record) {

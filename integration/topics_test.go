@@ -112,8 +112,8 @@ func TestKafkaSendsADeadLetterOnceToATopicThatIsLoadedAnew(test *testing.T) {
 	t.start("--dead-letter", "--until", until).expectExit(t, 0, "a dead letter")
 
 	k.deleteTopics(t, "anew-invoices", "anew-invoices.checkpoints")
-	t.declare(`amount: "decimal(13,3)"`)
-	t.start("--dead-letter", "--until", until, "--resend", "invoices", "--reader-scale=invoices.amount=3").expectExit(t, 0, "")
+	t.declare(`amount: "decimal(13,3)"`) // No record has had the first type.
+	t.start("--dead-letter", "--until", until, "--resend", "invoices").expectExit(t, 0, "")
 	var records []string
 	k.consume(t, "anew-invoices", func(r *kgo.Record) { records = append(records, string(r.Value)) })
 	if len(records) != 1 {

@@ -92,14 +92,15 @@ type typedTrial struct {
 	system     typedLog
 	name, file string
 	from       client.Timestamp
+	moved      string // Follows the name of the invoices' topic.
 }
 
 func (t *typedTrial) declare(invoiceColumns string) {
 	must(t, os.WriteFile(t.file, fmt.Appendf(nil, `
 tables:
-  invoices: {prefix: %[1]s/invoice/, topic: %[1]s-invoices, columns: {id: "bigint from key[1]", %s}}
+  invoices: {prefix: %[1]s/invoice/, topic: %[1]s-invoices%[3]s, columns: {id: "bigint from key[1]", %[2]s}}
   loads: {prefix: %[1]s/load/, topic: %[1]s-loads}
-`, t.name, invoiceColumns), 0o600))
+`, t.name, invoiceColumns, t.moved), 0o600))
 }
 
 func (t *typedTrial) startAs(name string, flags ...string) *process {
@@ -269,22 +270,30 @@ func misfitInALog(t *typedTrial) {
 	sameLines(t.T, t.system.deadLetters(t, t.name, "invoices"), bad)
 
 	t.declare(`amount: "decimal(10,3)"`)
-	widen := []string{"--until", until.String()}
+	widen, want := []string{"--until", until.String()}, map[string]string{good: "1.25", bad: "12.505", later: "3.00"}
 	if k, ok := t.system.(kafkaSystem); ok && k.debezium {
-		widen = append(widen, "--reader-scale=invoices.amount=3")
+		t.start(widen...).expectExit(t, 1, "move the table to a new topic")
+		t.move(k)
+		t.declare(`amount: "decimal(10,3)"`)
+		widen, want[good], want[later] = append(widen, "--resend=invoices"), "1.250", "3.000"
 	}
 	t.start(widen...).expectExit(t, 0, "")
 	sameLines(t.T, t.system.deadLetters(t, t.name, "invoices"))
 	t.declare(`amount: "decimal(9,2)"`)
 	t.start("--until", until.String(), "--dead-letter").expectExit(t, 1, "could change answers")
 	t.declare(`amount: "decimal(10,3)"`)
-	want := map[string]string{good: "1.25", bad: "12.505", later: "3.00"}
 	if keepsMisfits {
 		want[good], want[later] = "1.250", "3.000"
 		t.compare(until, 0)
 		sameRows(t, t.system.column(t, t.name, "invoices", "misfit"), nil)
 	}
-	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), want)
+	sameRows(t, t.system.column(t, t.name, "invoices"+t.moved, "amount"), want)
+}
+
+// move deletes the invoices' topic. The next file gives them another.
+func (t *typedTrial) move(k kafkaSystem) {
+	k.deleteTopics(t, t.name+"-invoices", t.name+"-invoices.checkpoints")
+	t.moved = "2"
 }
 
 func droppedFromALog(t *typedTrial) {

@@ -146,13 +146,19 @@ func compactedCheckpoints(t topicTrial) {
 	t.sync(0, "", "--partition", "1/2")
 	t.sync(0, "", "--partition", "0/2")
 	var last int64
-	t.consume(t, t.topic, func(r *kgo.Record) { last = r.Offset })
-	t.compact(func() { t.sync(0, "", "--partition", "0/2") }, func(r *kgo.Record) bool { return r.Offset == last })
+	t.consume(t, t.topic, func(r *kgo.Record) {
+		if r.Partition == 0 {
+			last = r.Offset
+		}
+	})
+	t.compact(func() { t.sync(0, "", "--partition", "0/2") }, func(r *kgo.Record) bool { return r.Partition == 0 && r.Offset == last })
 	partitions := map[string]bool{}
 	t.consume(t, t.topic, func(r *kgo.Record) {
 		var e event
 		must(t, json.Unmarshal(r.Value, &e))
-		partitions[e.Partition] = true
+		if partitions[e.Partition] = true; string(r.Key) != "rangefeed:checkpoint:"+e.Partition { // An earlier release's topic has both in one partition.
+			t.Errorf("a checkpoint of %s has the key %q", e.Partition, r.Key)
+		}
 	})
 	sameLines(t.T, slices.Sorted(maps.Keys(partitions)), "0/2", "1/2")
 }
@@ -182,9 +188,8 @@ func (t topicTrial) stopAmidTheFirstLoad() {
 
 func firstCheckpointHasEveryColumn(t topicTrial) {
 	t.stopAmidTheFirstLoad()
-	t.declare(`amount: "decimal(20,1)", n: bigint`)
-	t.sync(1, "--reader-scale invoices.amount=1")
-	t.sync(0, "again=true", "--reader-scale", "invoices.amount=1")
+	t.declare("n: bigint")
+	t.sync(0, "again=true", "--drop", "invoices.amount")
 	var marks []mark
 	t.consume(t, t.topic+".checkpoints", func(r *kgo.Record) { marks = append(marks, payload[event](t, r.Value).Marks...) })
 	filled := map[string]bool{}
@@ -200,15 +205,16 @@ func firstCheckpointHasEveryColumn(t topicTrial) {
 
 func correctionTakesANewTopic(t topicTrial) {
 	t.stopAmidTheFirstLoad()
-	for _, columns := range []string{`amount: "bigint from value.n"`, "amount: double", "n: bigint"} {
+	for _, columns := range []string{`amount: "bigint from value.n"`, "amount: double", `amount: "decimal(20,1)"`, "n: bigint"} {
 		t.declare(columns)
-		t.sync(1, "already has rows in which invoices.amount")
+		t.sync(1, "move the table to a new topic")
 	}
 	t.declare("amount: double")
-	t.deleteTopics(t, t.topic, t.topic+".checkpoints")
-	t.sync(1, "--reader-type invoices.amount=double", "--resend", "invoices")
-	t.sync(0, "", "--resend", "invoices", "--reader-type", "invoices.amount=double")
-	sameRows(t, t.column(t, t.name, "invoices", "amount"), map[string]string{"corrected/invoice/9": "1.5"})
+	t.move(t.kafkaSystem)
+	t.sync(1, "has had the column amount as bigint", "--resend", "invoices")
+	t.declare("amount: double")
+	t.sync(0, "", "--resend", "invoices")
+	sameRows(t, t.column(t, t.name, "invoices2", "amount"), map[string]string{"corrected/invoice/9": "1.5"})
 }
 
 func reloadNeedsEmptyTopics(t topicTrial) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -42,7 +41,8 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 	var cfg kafka.Config
 	f := cmd.Flags()
 	f.Var((*addressList)(&cfg.Brokers), "brokers", "addresses of some brokers (required)")
-	f.Int32Var(&cfg.Partitions, "topic-partitions", -1, "how many partitions a new topic gets, or -1 for the broker's default")
+	f.Int32Var(&cfg.Partitions, "topic-partitions", -1, "how many partitions a new topic gets, or -1 for the broker's default; at least as many as the sink has")
+	f.BoolVar(&cfg.KeepOldTopics, "keep-old-topics", false, "go on with topics that an earlier release began in a form that Flink misreads; give it once, and only if the sink names it")
 	f.DurationVar(&cfg.TransactionTimeout, "transaction-timeout", 5*time.Minute, "how long the largest transaction may take to send")
 	f.BoolVar(&cfg.AllowLossyTopics, "allow-lossy-topics", false, "write even to topics that could lose acknowledged records in a power cut")
 	compression := f.String("compression", "", "`CODEC` for batches: none, snappy, lz4 or zstd (default none, but lz4 for records with schemas)")
@@ -94,19 +94,19 @@ func kafkaFormatFlags(cmd *cobra.Command, cfg *kafka.Config) func() error {
 	f := cmd.Flags()
 	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with checkpoints in TOPIC.checkpoints")
 	f.BoolVar(&cfg.Schemas, "debezium-schemas", true, "put a schema in each Debezium record, as Kafka Connect expects by default")
-	f.StringToIntVar(&cfg.ReaderScales, "reader-scale", nil, "`TABLE.COLUMN=DIGITS` after the point that every connector's table now keeps, so that the column may be widened to them; may be repeated")
-	f.StringToStringVar(&cfg.ReaderTypes, "reader-type", nil, "`TABLE.COLUMN=TYPE`, other than a decimal, that every connector's table now has, so that a topic may be loaded again with it; may be repeated")
-	repeatable(cmd, "reader-scale", "reader-type")
 	format := f.String("format", "json", "`FORMAT` of the records: json, or avro, which implies --debezium")
 	registry := f.String("schema-registry", "", "for Avro, the `URL` of a registry with Confluent's API, with any user and password; prefer RANGEFEED_SCHEMA_REGISTRY")
 	var trust certs.Outside
 	f.StringVar(&trust.CA, "schema-registry-ca", "", "PEM `FILE` of the authorities to trust for that URL, in place of the system's")
+	f.StringVar(&trust.Cert, "schema-registry-cert", "", "PEM `FILE` of a client certificate for the registry, read again for each connection")
+	f.StringVar(&trust.Key, "schema-registry-key", "", "PEM `FILE` of its private key")
+	token := f.String("schema-registry-token", "", "bearer `TOKEN` for the registry, in place of a user and password; prefer RANGEFEED_SCHEMA_REGISTRY_TOKEN")
 	return func() error {
 		switch *format {
 		case "json":
-			err := refuseUnused(cmd, "without --format avro", "schema-registry", "schema-registry-ca")
+			err := refuseUnused(cmd, "without --format avro", "schema-registry", "schema-registry-ca", "schema-registry-cert", "schema-registry-key", "schema-registry-token")
 			if err == nil && !cfg.Debezium {
-				err = refuseUnused(cmd, "without --debezium", "debezium-schemas", "reader-scale", "reader-type")
+				err = refuseUnused(cmd, "without --debezium", "debezium-schemas")
 			}
 			return err
 		case "avro":
@@ -118,8 +118,16 @@ func kafkaFormatFlags(cmd *cobra.Command, cfg *kafka.Config) func() error {
 		if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" {
 			return errors.New("--format avro needs --schema-registry with a URL, such as http://localhost:8081")
 		}
-		options := []sr.ClientOpt{sr.HTTPClient(&http.Client{Transport: trust.Transport(redial.Transport())})}
-		if password, _ := u.User.Password(); u.User != nil {
+		if (trust.Cert == "") != (trust.Key == "") {
+			return errors.New("--schema-registry-cert and --schema-registry-key go together")
+		}
+		options := []sr.ClientOpt{sr.HTTPClient(kafka.RegistryClient(trust.Transport(redial.Transport())))}
+		switch password, _ := u.User.Password(); {
+		case u.User != nil && *token != "":
+			return errors.New("give the registry either a user in its URL or --schema-registry-token")
+		case *token != "":
+			options = append(options, sr.BearerToken(strings.TrimSpace(*token)))
+		case u.User != nil:
 			options, u.User = append(options, sr.BasicAuth(u.User.Username(), password)), nil // Errors quote the URL.
 		}
 		cfg.Registry, err = sr.NewClient(append(options, sr.URLs(u.String()))...)

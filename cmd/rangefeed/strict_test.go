@@ -197,11 +197,3 @@ func TestBenchLeavesAKeptClusterAlone(t *testing.T) {
 		t.Errorf("bench would use the directory of another verb:\n%s", stderr)
 	}
 }
-
-func TestKafkasReaderFlagsTakeOneColumnEach(t *testing.T) {
-	for _, flag := range []string{"--reader-scale", "--reader-type"} {
-		if err := parseOnly(t, "sink", "kafka", flag, "invoices.net=3", flag, "invoices.tax=3"); err != nil {
-			t.Error(err)
-		}
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,7 +18,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
@@ -46,12 +46,17 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		}
 		run(t, "halves", narrow, "--partition=0/2").exits(0, "")
 		run(t, "halves", narrow, "--partition=1/2").exits(1, "amount")
-		run(t, "halves", wide, "--partition=1/2").exits(1, "Avro cannot read")
+		run(t, "halves", wide, "--partition=1/2").exits(1, "has had the column amount")
 		run(t, "halves", narrow, "--partition=0/2").exits(0, "")
 		deleteTopics(t, k, "halves")
-		run(t, "halves", wide, "--partition=1/2", "--resend=halves").exits(1, "--reader-scale halves.amount=3")
-		run(t, "halves", wide, "--partition=1/2", "--resend=halves", "--reader-scale=halves.amount=3").exits(0, "")
-		run(t, "halves", wide, "--partition=0/2", "--resend=halves").exits(0, "")
+		run(t, "halves", wide, "--partition=1/2", "--resend=halves").exits(1, "move the table to a new topic")
+		for _, half := range []string{"--partition=1/2", "--partition=0/2"} {
+			l.catchUp(t, "kafka", "--name=halves", "--brokers", k.Addr, "--format=avro", "--schema-registry", registry, half, "--resend=halves",
+				"--tables", tablesFile(t, fmt.Sprintf(`tables: {halves: {prefix: halves/, topic: wholes, columns: {amount: %q}}}`, wide))).exits(0, "")
+		}
+		if records := consume(t, k, "wholes"); len(records) != 2 {
+			t.Errorf("the new topic has %v", records)
+		}
 	})
 	t.Run("a column is corrected again and again before its first record", func(t *testing.T) {
 		l.commit(t, "fines/0", `{"amount":12}`, "fines/1", `{"amount":12.5055}`)
@@ -78,20 +83,20 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		}
 	})
 	t.Run("a topic is loaded again with another type", func(t *testing.T) {
-		// Each sink has a name of its own, and is done with the topic before the next.
+		// Each sink has a name of its own, and is done with the topic before the next. Only the registry remembers it.
 		load := func(name, amount string) process {
 			return l.catchUp(t, "kafka", "--name", name, "--brokers", k.Addr, "--format=avro", "--schema-registry", registry,
 				"--tables", tablesFile(t, fmt.Sprintf(`tables: {fees: {prefix: fees/, columns: {amount: %q}}}`, amount)))
 		}
 		l.commit(t, "fees/1", `{"amount":12}`)
 		load("first", "bigint").exits(0, "")
-		deleteTopics(t, k, "fees")
+		deleteTopics(t, k, "fees", "fees.owner")
 		load("second", narrow).exits(1, "DELETE /subjects/fees-value ")
 		remove(t, "/subjects/fees-value")
 		load("second", narrow).exits(0, "")
-		deleteTopics(t, k, "fees")
+		deleteTopics(t, k, "fees", "fees.owner")
 		load("third", wide).exits(0, "")
-		deleteTopics(t, k, "fees")
+		deleteTopics(t, k, "fees", "fees.owner")
 		load("fourth", narrow).exits(1, "DELETE /subjects/fees-value/versions/2 ")
 		remove(t, "/subjects/fees-value/versions/2")
 		load("fourth", narrow).exits(0, "")
@@ -103,14 +108,19 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 		}
 	})
 	t.Run("an earlier schema is lost", func(t *testing.T) {
-		for _, amount := range []string{narrow, "decimal(13,2)"} {
+		load := func(columns string, flags ...string) process {
+			return l.catchUp(t, append([]string{"kafka", "--name=rents", "--brokers", k.Addr, "--format=avro", "--schema-registry", registry,
+				"--tables", tablesFile(t, `tables: {rents: {prefix: rents/, columns: {`+columns+`}}}`)}, flags...)...)
+		}
+		const first, second = "amount: bigint", "amount: bigint, n: bigint"
+		for _, columns := range []string{first, second} {
 			l.commit(t, "rents/1", `{"amount":100}`)
-			run(t, "rents", amount).exits(0, "")
+			load(columns).exits(0, "")
 		}
 		remove(t, "/subjects/rents-value/versions/1")
-		run(t, "rents", "decimal(13,2)").exits(1, "lost or replaced")
+		load(second).exits(1, "lost or replaced")
 		deleteTopics(t, k, "rents")
-		run(t, "rents", "decimal(13,2)", "--resend=rents").exits(0, "")
+		load(second, "--resend=rents").exits(0, "")
 	})
 	t.Run("the registry is lost", func(t *testing.T) {
 		l.commit(t, "bills/1", `{"amount":100}`)
@@ -150,15 +160,17 @@ func TestAnAvroTypeCanBeCorrectedBeforeItsFirstRecord(t *testing.T) {
 	}
 }
 
-func deleteTopics(t *testing.T, k *outside.Kafka, topic string) {
+// deleteTopics deletes a table's topic, its checkpoints and some others.
+func deleteTopics(t *testing.T, k *outside.Kafka, topic string, others ...string) {
+	all := append(others, topic, topic+".checkpoints")
 	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
 	must(t, err)
 	defer c.Close()
-	deleted, err := kadm.NewClient(c).DeleteTopics(t.Context(), topic, topic+".checkpoints")
-	must(t, err, deleted.Error())
+	deleted, err := kadm.NewClient(c).DeleteTopics(t.Context(), all...)
+	must(t, err, deleted[topic].Err) // The feed's format has no topic of checkpoints.
 	eventually(t, func() error {
 		left, err := kadm.NewClient(c).ListTopics(t.Context())
-		if left.Has(topic) || left.Has(topic+".checkpoints") {
+		if slices.ContainsFunc(all, left.Has) {
 			return fmt.Errorf("the broker still has %v", left.Names())
 		}
 		return err
@@ -212,7 +224,10 @@ func TestKafkasColumnsAreWidenedBeforeTheirFirstRecordAndDroppedOnce(t *testing.
 	if schema := get(t, fmt.Sprint(registry, "/schemas/ids/", resent[len(resent)-1].Value[4])); !strings.Contains(schema, "key_bytes") {
 		t.Errorf("the last record has the schema %s", schema)
 	} else if !strings.Contains(schema, "miles") {
-		knownbug.Excuse(t, "A table that a connector fills from an Avro topic can keep a dropped column's old values", "the schema lacks the column, so an upsert would not make it null")
+		t.Error("the schema lacks the dropped column, so an upsert would not make it null")
+	}
+	if lines := readAvro(t, k, registry, "widened"); !strings.Contains(lines[len(lines)-1], `"after": {"key": "load/1", "key_bytes": null, "n": 1, "miles": null, "value": "{`) {
+		t.Errorf("the last record is %s", lines[len(lines)-1])
 	}
 
 	halves := []string{"--partition=0/2", "--partition=1/2"}
@@ -224,7 +239,7 @@ func TestKafkasColumnsAreWidenedBeforeTheirFirstRecordAndDroppedOnce(t *testing.
 		l.commit(t, "load/1", `{}`)
 		run("dropped", "", "--debezium", half).exits(0, "")
 	}
-	records := consume(t, k, "dropped")
+	records := consume(t, k, "dropped") // All are of one key.
 	if last := string(records[len(records)-1].Value); !strings.Contains(last, `{"type":"int64","optional":true,"field":"n"}`) || strings.Contains(last, `"n":`) {
 		t.Errorf("a connector would not make the dropped column null: %s", last)
 	}

@@ -3,7 +3,6 @@
 package sinks
 
 import (
-	"encoding/json"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +15,18 @@ import (
 
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
+
+// readAvro returns what Confluent's client makes of each record of a topic that has one partition.
+func readAvro(t *testing.T, k *outside.Kafka, registry, topic string) []string {
+	var complaints strings.Builder
+	reader := exec.CommandContext(t.Context(), outside.Fetched("avro", "bin", "python"), outside.Root("integration", "python", "read_avro.py"), k.Addr, registry, topic)
+	reader.Stderr = &complaints
+	output, err := reader.Output()
+	if err != nil {
+		t.Fatalf("the reader gave %v:\n%s%s", err, output, &complaints)
+	}
+	return strings.Split(strings.TrimSpace(string(output)), "\n")
+}
 
 func TestConfluentsClientReadsAvroAcrossAnEditAndATakeover(t *testing.T) {
 	t.Parallel()
@@ -36,28 +47,25 @@ func TestConfluentsClientReadsAvroAcrossAnEditAndATakeover(t *testing.T) {
 	l.commit(t, "invoice/1", `{"amount":1.28}`, "invoice/never", "", "invoice/\xff", `{"amount":-1.29}`)
 	l.commit(t, "invoice/1", "")
 	l.catchUp(t, args(registry, second+`, fee: "decimal(9,2)"`)...).exits(0, "")
-	l.catchUp(t, args(registry, second+`, fee: "decimal(10,3)"`)...).exits(1, "Avro cannot read")
-	l.catchUp(t, args(registry, second+`, fee: "decimal(12,2)"`)...).exits(0, "")
-	if versions := get(t, registry+"/subjects/invoices-value/versions"); strings.Count(versions, ",") != 3 {
+	for _, wider := range []string{"decimal(10,3)", "decimal(12,2)"} {
+		l.catchUp(t, args(registry, second+`, fee: "`+wider+`"`)...).exits(1, "has had the column fee as decimal(9,2)")
+	}
+	if versions := get(t, registry+"/subjects/invoices-value/versions"); strings.Count(versions, ",") != 2 {
 		t.Errorf("the registry has the versions %s, want one for each file that was taken", versions)
 	}
 
-	var complaints strings.Builder
-	reader := exec.CommandContext(t.Context(), outside.Fetched("avro", "bin", "python"), outside.Root("integration", "python", "read_avro.py"), k.Addr, registry, "invoices")
-	reader.Stderr = &complaints
-	output, err := reader.Output()
-	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	lines := readAvro(t, k, registry, "invoices")
 	want := [][]string{
 		{`{"key": "b'invoice/1'", "before": null, "after": {"key": "invoice/1", "key_bytes": null, "n": -9007199254740993, "rate": 0.1, "paid": true, ` +
-			`"at": "2027-01-04 05:06:07.000008+00:00", "due": "1969-12-31", "lines": "[1]", "amount": "-123456789012345678901234567890123456.78", "value": "{`, `"op": "r"`, `"transaction": null`},
+			`"at": "2027-01-04T05:06:07.000008Z", "due": "1969-12-31", "lines": "[1]", "amount": "-123456789012345678901234567890123456.78", "value": "{`, `"op": "r"`, `"transaction": null`},
 		{`"carrier": null`, `"carrier": "Müller"`, `"op": "u"`, `"name": "avro", "db": "rangefeed", "table": "invoices", "snapshot": "true"`},
 		{`"fee": null`, `"op": "u"`},
 		{`"carrier": "Müller"`, `"amount": "1.28"`, `"op": "u"`, `"total_order": 1`},
 		{`"before": null, "after": {"key": null, "key_bytes": "b'invoice/\\xff'"`, `"amount": "-1.29"`, `"op": "c"`, `"total_order": 2`},
 		{`"amount": "1.28"`, `"after": null`, `"op": "d"`},
 	}
-	if err != nil || len(lines) != len(want) {
-		t.Fatalf("the reader gave %v, and should have %d records:\n%s%s", err, len(want), output, &complaints)
+	if len(lines) != len(want) {
+		t.Fatalf("the reader should have %d records:\n%s", len(want), strings.Join(lines, "\n"))
 	}
 	for i, parts := range want {
 		for _, part := range parts {
@@ -72,18 +80,14 @@ func TestAvroRidesOutItsRegistryAndSaysWhyALoginFails(t *testing.T) {
 	t.Parallel()
 	k, l := outside.StartKafka(t), startLab(t)
 	var calls atomic.Int32
-	var schema atomic.Value
+	serve := oneSchemaRegistry()
 	registry := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, password, _ := r.BasicAuth(); password != "SECRET@1" {
 			w.WriteHeader(http.StatusUnauthorized)
 		} else if calls.Add(1) < 3 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
-			var posted struct{ Schema string }
-			if json.NewDecoder(r.Body).Decode(&posted) == nil {
-				schema.Store(posted.Schema)
-			}
-			_ = json.NewEncoder(w).Encode(map[string]any{"id": 7, "schema": schema.Load()})
+			serve(w, r)
 		}
 	}))
 	defer registry.Close()

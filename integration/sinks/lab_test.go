@@ -3,6 +3,7 @@
 package sinks
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"os/exec"
@@ -47,6 +48,8 @@ type lab struct {
 	feed *client.Client
 	db   *txnkv.Client
 	env  []string // For its sinks.
+	// binary runs its sinks, if they are not of this build.
+	binary string
 }
 
 func startLab(t testing.TB) lab {
@@ -87,7 +90,7 @@ type process struct {
 }
 
 func (l lab) start(t testing.TB, args ...string) process {
-	p := process{exec.CommandContext(t.Context(), clustertest.Binary(t), append([]string{"sink"}, args...)...), t, filepath.Join(t.TempDir(), "log")}
+	p := process{exec.CommandContext(t.Context(), cmp.Or(l.binary, clustertest.Binary(t)), append([]string{"sink"}, args...)...), t, filepath.Join(t.TempDir(), "log")}
 	log, err := os.Create(p.log)
 	must(t, err)
 	p.Env, p.Stdout, p.Stderr = slices.Concat(os.Environ(), l.env, []string{"RANGEFEED_CAPTURE=" + l.CaptureAddrs()[0]}), log, log

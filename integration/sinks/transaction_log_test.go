@@ -25,12 +25,21 @@ func consume(t testing.TB, k *outside.Kafka, topic string) (records []*kgo.Recor
 	defer c.Close()
 	ends, err := kadm.NewClient(c).ListEndOffsets(t.Context(), topic)
 	must(t, err, ends.Error())
-	for next := int64(0); next < ends[topic][0].Offset; {
+	unread := map[int32]bool{}
+	ends.Each(func(end kadm.ListedOffset) {
+		if end.Offset > 0 {
+			unread[end.Partition] = true
+		}
+	})
+	for len(unread) > 0 {
 		fetches := c.PollFetches(t.Context())
 		must(t, fetches.Err())
 		for r := range fetches.RecordsAll() {
-			if next = r.Offset + 1; !r.Attrs.IsControl() {
+			if !r.Attrs.IsControl() {
 				records = append(records, r)
+			}
+			if r.Offset+1 >= ends[topic][r.Partition].Offset {
+				delete(unread, r.Partition)
 			}
 		}
 	}

@@ -15,6 +15,8 @@
 | Declare a larger scale from the start | Existing tables have the small one, and a column of 38 digits has none to spare |
 | Refuse only if a connector's group reads the topic | A group may have any name, and a connector that starts later meets the old schema first too |
 
-**Test.** `TestNoConnectorIsSentMoreDigitsUntilItsTableHasThem`. It runs no connector. [A topic that was loaded again](a-reloaded-topic-took-another-type.md) got past the first version.
+The flag has since given way to [a new topic](../kafka-column-types.md).
+
+**Test.** `TestATopicsColumnsKeepTheirTypes`. It runs no connector. [A topic that was loaded again](a-reloaded-topic-took-another-type.md) got past the first version.
 
 **Cost.** Such an edit needs the flag even if no connector reads the topic. The sink cannot check the user's word, and a connector that is set up afterwards needs its table made by hand.

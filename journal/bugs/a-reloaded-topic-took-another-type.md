@@ -11,7 +11,7 @@
 - A type was corrected, as from `bigint` to `double`, for which the sink's own error advises a new topic.
 - The topic was in Avro, whose rule against another scale holds only within one topic.
 
-**Fix.** As it finds a topic gone, a partition records in its progress that the table may have had records, and it keeps the types of the columns that later leave such a table. Any type that the earlier one does not keep is then refused, until `--reader-scale` or `--reader-type` names it.
+**First fix.** As it finds a topic gone, a partition records in its progress that the table may have had records, and it keeps the types of the columns that later leave such a table. Any type that the earlier one does not keep is then refused, until `--reader-scale` or `--reader-type` names it.
 
 | Option | Why not |
 |---|---|
@@ -20,9 +20,7 @@
 | Demand a new name for another type | `d2c6d7c4` documents the correction, and most topics have no such connector |
 | Refuse only the pairs of types that PostgreSQL converts in silence | Other databases convert other pairs |
 
-**Tests.** `TestAConnectorsTableOutlastsADeletedTopic`, the correction in `TestKafkaVouchesOnlyForWhatItsReadersGet`, and the first story of `TestAnAvroTopicsRecordsAllStayReadable`. They run no connector.
+**Tests.** `TestATopicsColumnsKeepTheirTypes`, the correction in `TestKafkaVouchesOnlyForWhatItsReadersGet`, and the first story of `TestAnAvroTopicsRecordsAllStayReadable`. They run no connector.
 
-**Still open.** The record goes by the table's name, and a connector's table by the topic's. So a tester dropped a table, gave its topic to one with another name, and had a real connector store 12.51 for 12.505.
-The fix to try is a record by topic, which outlasts the drop. The first test above excuses this one failure.
-
-**Cost.** Such a reload needs a flag even if no connector reads the topic. A sink with a new name has no progress, so it cannot know what another has sent, and an earlier release has not recorded a reload that it began.
+**That was not enough.** The record went by the table's name, and a connector's table by the topic's. So a tester dropped a table, gave its topic to one with another name, and had a real connector store 12.51 for 12.505.
+[A record by topic](../kafka-column-types.md) has replaced it, and both flags.

@@ -11,3 +11,5 @@
 **Test.** `TestKafkasReaderFlagsTakeOneColumnEach`.
 
 **Cost.** None.
+
+Both flags, and their test, have since given way to [a new topic](../kafka-column-types.md).

@@ -20,7 +20,8 @@ type avroFormat struct {
 	sent    map[*topic]bool     // Whether a topic has been given a record of that schema.
 	checked map[usedSchema]bool // Those that have passed checkSchemas on this connection.
 
-	unconfirmed []bool        // Whether each table has had a record since stillHasSchemas.
+	unconfirmed []bool        // Whether each table has had a record since seen.
+	seen        []time.Time   // When stillHasSchemas last looked for each table's schema.
 	held        []*kgo.Record // Those that wait for their schema's id.
 	heldBytes   int
 }
@@ -60,7 +61,7 @@ func (f *avroFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	table := &f.tables[t.table.Position]
 	op, before, after := f.images(table, c)
 	dst = binary.BigEndian.AppendUint32(append(dst, avroMagic), uint32(f.schemas[table.Position].ID))
-	dst = appendAvroImage(appendAvroImage(dst, t.table, c.Key, before), t.table, c.Key, after)
+	dst = appendAvroImage(appendAvroImage(dst, t, c.Key, before), t, c.Key, after)
 	for _, text := range []string{"1", "rangefeed", f.session.Name, "rangefeed", table.Name, strconv.FormatBool(c.Row)} {
 		dst = appendAvroBytes(dst, text)
 	}
@@ -75,18 +76,25 @@ func (f *avroFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	return binary.AppendVarint(binary.AppendVarint(dst, inAll), inTable)
 }
 
-func appendAvroImage(dst []byte, t *tables.Table, key []byte, im image) []byte {
+func appendAvroImage(dst []byte, t *topic, key []byte, im image) []byte {
 	if !im.exists {
 		return append(dst, avroNull)
 	}
-	dst = appendTextOrBytes(append(dst, avroSet), key, t.Key)
-	for i := range t.Columns {
-		dst = appendAvroColumn(dst, t.Columns[i].Type.Kind, im.row[i])
+	dst = appendTextOrBytes(append(dst, avroSet), key, t.table.Key)
+	for i := range t.table.Columns {
+		if c := &t.table.Columns[i]; t.isAvroText(c) && !im.row[i].Null {
+			dst = appendAvroBytes(append(dst, avroSet), c.Type.AppendText(make([]byte, 0, 32), im.row[i]))
+		} else {
+			dst = appendAvroColumn(dst, c.Type.Kind, im.row[i])
+		}
+	}
+	for range t.former {
+		dst = append(dst, avroNull)
 	}
 	if im.brief {
 		return append(dst, avroNull, avroNull)
 	}
-	return appendTextOrBytes(dst, im.value, t.Value)
+	return appendTextOrBytes(dst, im.value, t.table.Value)
 }
 
 // appendTextOrBytes appends the fields NAME and NAME_bytes, of which one is null.

@@ -25,11 +25,12 @@ func avroOptional(name string, kind any) object {
 	return object{"name": name, "type": []any{"null", kind}, "default": nil}
 }
 
-// avroSchema returns the schema of a table's envelopes.
-func avroSchema(t *tables.Table) string {
+// avroSchema returns the schema of a topic's envelopes.
+func avroSchema(topic *topic) string {
+	t := topic.table
 	row := []object{avroOptional("key", "string"), avroOptional("key_bytes", "bytes")}
-	for _, c := range t.Columns {
-		row = append(row, avroOptional(c.Name, avroType(c.Type)))
+	for _, c := range slices.Concat(t.Columns, topic.former) {
+		row = append(row, avroOptional(c.Name, topic.avroType(c)))
 	}
 	row = append(row, avroOptional("value", "string"), avroOptional("value_bytes", "bytes"))
 	source := slices.Concat(avroFields("string", "version", "connector", "name", "db", "table", "snapshot", "commit_ts"), avroFields("long", "ts_ms"))
@@ -42,11 +43,19 @@ func avroSchema(t *tables.Table) string {
 	return string(text)
 }
 
-func avroType(t tables.Type) any {
+// isAvroText reports whether a column is a time that the topic has as text. Flink takes any number for milliseconds, so no number is exact for all readers.
+func (t *topic) isAvroText(c *tables.Column) bool {
+	return c.Type.Kind == tables.TimestampKind && !slices.Contains(t.form.Micros, c.Name)
+}
+
+func (t *topic) avroType(c tables.Column) any {
+	if t.isAvroText(&c) {
+		return object{"type": "string", "connect.name": zonedTimestamp}
+	}
 	return map[tables.Kind]any{
 		tables.TextKind: "string", tables.JSONKind: "string", tables.BigintKind: "long", tables.DoubleKind: "double", tables.BooleanKind: "boolean",
 		tables.TimestampKind: object{"type": "long", "logicalType": "timestamp-micros"},
 		tables.DateKind:      object{"type": "int", "logicalType": "date"},
-		tables.DecimalKind:   object{"type": "bytes", "logicalType": "decimal", "precision": t.Precision, "scale": t.Scale},
-	}[t.Kind]
+		tables.DecimalKind:   object{"type": "bytes", "logicalType": "decimal", "precision": c.Type.Precision, "scale": c.Type.Scale},
+	}[c.Type.Kind]
 }

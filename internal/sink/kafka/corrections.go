@@ -44,7 +44,7 @@ func (w *writer) checkCorrections(p progressRecord) error {
 			dropped := is == "" && slices.Contains(w.session.Schema.Dropped, column)
 			if strings.HasPrefix(column, t.table.Name+".") && !dropped && !tables.Widens(was, is) {
 				return sink.Fatal(fmt.Errorf("topic %s already has rows in which %s is %q, and its readers would meet those first; nothing has been changed: "+
-					"if this tables file is an old one, start the sink with the newest; otherwise %s, or only widen the column, or take it out with --drop %[2]s and give any new definition a new name", t.name, column, was, w.reloadRemedy(t.table)))
+					"if this tables file is an old one, start the sink with the newest; otherwise take the column out with --drop %[2]s and give any new definition a new name, or %[4]s", t.name, column, was, w.moveRemedy(t.table.Name, t.name)))
 			}
 		}
 	}

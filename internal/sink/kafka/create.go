@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"time"
 
@@ -20,13 +21,14 @@ var tableSettings = settings{"retention.ms": "-1", "retention.bytes": "-1"}
 type newTopic struct {
 	name       string
 	partitions int32
+	writers    int32 // If there are several, each needs a partition of its own.
 	// The topic is created without the preferred settings if the brokers refuse it with them.
 	needed, preferred settings
 }
 
 // newProgressTopic prefers small segments, since only closed ones are compacted, and a start may read the whole topic.
 func newProgressTopic(name string) newTopic {
-	return newTopic{name, 1, settings{"cleanup.policy": "compact"}, settings{"segment.bytes": "1048576"}}
+	return newTopic{name: name, partitions: 1, needed: settings{"cleanup.policy": "compact"}, preferred: settings{"segment.bytes": "1048576"}}
 }
 
 // readersTopics returns all that the sink writes to, but for its progress.
@@ -35,7 +37,7 @@ func (w *writer) readersTopics() (all []newTopic) {
 		all = append(all, newTopic{name: name, partitions: 1})
 	}
 	for _, table := range w.tables.Tables {
-		all = append(all, newTopic{name: table.Topic, partitions: w.cfg.Partitions, needed: tableSettings})
+		all = append(all, newTopic{name: table.Topic, partitions: w.cfg.Partitions, writers: int32(w.session.Partition.Of), needed: tableSettings})
 	}
 	return all
 }
@@ -89,6 +91,10 @@ func (t newTopic) create(ctx context.Context, admin *kadm.Client, brokers int) e
 	trial, err := ask(admin.ValidateCreateTopics, -1)
 	if err != nil && !isAgainstPolicy(err) { // A policy may demand just what is about to be added.
 		return err
+	}
+	if count := max(t.partitions, trial.NumPartitions, 1); t.writers > 1 && (t.partitions == -1 || count < t.writers) {
+		t.partitions = (count + t.writers - 1) / t.writers * t.writers
+		slog.Info("the new topic gets equally many partitions for each of the sink's", "topic", t.name, "partitions", t.partitions)
 	}
 	defaults := settings{}
 	for name, config := range trial.Configs {

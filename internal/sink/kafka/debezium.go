@@ -38,6 +38,7 @@ type debeziumFormat struct {
 	session    sink.Session
 	tables     []debeziumTable
 	boundaries string // The topic.
+	wrap       func(schema) wrapper
 	// idSuffix tells apart the pieces of one transaction that several sinks write.
 	idSuffix string
 	// oneKeyField says that a key's schema has only the field that is set. See oneKeyFieldFeature.
@@ -65,12 +66,12 @@ func newDebeziumFormat(set *tables.Set, base string, schemas bool, s sink.Sessio
 		return wrapper{}
 	}
 	f := &debeziumFormat{
-		session: s, boundaries: base + transactionSuffix,
+		session: s, boundaries: base + transactionSuffix, wrap: wrap,
 		boundaryKey: wrap(boundaryKeySchema), boundaryValue: wrap(boundarySchema), checkpointKey: wrap(checkpointKeySchema), checkpointValue: wrap(checkpointSchema),
 	}
 	for _, t := range set.Tables {
 		f.tables = append(f.tables, debeziumTable{
-			Table: t, envelope: wrap(envelopeSchema(t)),
+			Table:   t,
 			textKey: wrap(keySchema(t, textKeyField)), bytesKey: wrap(keySchema(t, bytesKeyField)), eitherKey: wrap(keySchema(t, textKeyField, bytesKeyField)),
 		})
 	}
@@ -78,6 +79,10 @@ func newDebeziumFormat(set *tables.Set, base string, schemas bool, s sink.Sessio
 		f.idSuffix = fmt.Sprintf(":%d", s.Partition.Index)
 	}
 	return f
+}
+
+func (f *debeziumFormat) describe(t *topic) {
+	f.tables[t.table.Position].envelope = f.wrap(envelopeSchema(t.table, t.former))
 }
 
 func (f *debeziumFormat) appendKey(dst []byte, t *topic, key []byte) []byte {

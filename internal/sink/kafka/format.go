@@ -33,6 +33,8 @@ type entry struct {
 
 // A format turns the feed into records.
 type format interface {
+	// describe makes a topic's schema, once its form and its former columns are known.
+	describe(t *topic)
 	appendKey(dst []byte, t *topic, key []byte) []byte
 	// owns reports whether a record of any of the sink's topics, but for its progress, is from this partition of the sink.
 	owns(r *kgo.Record) bool
@@ -97,6 +99,8 @@ const changeType, rowType = `"type":"change",`, `"type":"row",`
 // feedFormat is the lines of the HTTP feed, under the store's own keys.
 type feedFormat struct{ partition client.Partition }
 
+func (feedFormat) describe(*topic) {}
+
 func (feedFormat) appendKey(dst []byte, _ *topic, key []byte) []byte { return append(dst, key...) }
 
 func (f feedFormat) owns(r *kgo.Record) bool {
@@ -139,6 +143,9 @@ func (f feedFormat) checkpointKey() []byte {
 
 func (f feedFormat) checkpoint(t *topic, ts client.Timestamp, produce func(*kgo.Record)) {
 	for i, sum := range t.sums {
+		if !t.isWrittenBy(f.partition, i) {
+			continue
+		}
 		value, _ := json.Marshal(newCheckpoint(t, ts, sum, f.partition))
 		produce(&kgo.Record{Topic: t.name, Partition: int32(i), Key: f.checkpointKey(), Headers: checkpointHeaders, Value: value})
 	}

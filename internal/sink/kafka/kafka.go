@@ -43,13 +43,11 @@ type Config struct {
 	Brokers    []string
 	Tables     *tables.Set
 	Name       string // The sink's. It begins the names of the topics that all tables share.
-	Partitions int32  // For a topic that is not there yet. -1 is the broker's default.
+	Partitions int32  // For a topic that is not there yet. -1 is the broker's default. It gets at least as many as the sink has.
 	Debezium   bool   // Debezium's envelope, rather than the feed's own JSON.
 	Schemas    bool   // With Debezium, put Kafka Connect's schema in each record.
-	// ReaderScales has the digits after the point that the user says all readers keep, by TABLE.COLUMN.
-	ReaderScales map[string]int
-	// ReaderTypes does the same for the types other than decimals.
-	ReaderTypes map[string]string
+	// KeepOldTopics goes on with topics that an earlier release began in a form that some readers get wrong. See formOf.
+	KeepOldTopics bool
 	// Registry, with Debezium and without Schemas, has the envelopes written in Avro, under schemas that it keeps.
 	Registry *sr.Client
 	// TransactionTimeout is how long the largest transaction may take to send,
@@ -146,10 +144,8 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	w.resumeDigests(last)
 	w.resumeCounts(last)
 	w.resumeSchemas(last)
-	w.resumeDeleted(last)
 	if f, ok := w.format.(*debeziumFormat); ok {
 		f.oneKeyField = d.cfg.Schemas && (last.Version == 0 || last.oneKeyField)
-		w.resumeColumns(f, last)
 	}
 	if w.stored, err = w.stored.WithLoadOpened(w.tables); err != nil {
 		w.Close()
@@ -192,10 +188,18 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	if err := w.describeTopics(ctx, admin); err != nil {
 		return stored, err
 	}
-	if err := w.checkReaderTypes(append(siblings, latest)); err != nil {
+	all := append(siblings, latest)
+	if err := w.chooseForms(all); err != nil {
 		return stored, err
 	}
-	if err := w.register(ctx, append(siblings, latest)); err != nil { // A copy whose schema is refused must not fence one that runs.
+	if _, err := w.learnColumns(ctx, admin, all); err != nil {
+		return stored, err
+	}
+	for _, t := range w.topics {
+		t.former = t.formerColumns()
+		w.format.describe(t)
+	}
+	if err := w.register(ctx, all); err != nil { // A copy whose schema is refused must not fence one that runs.
 		return stored, err
 	}
 	owners, err := w.existingOwnerTopics(ctx, admin, latest.Progress)
@@ -216,13 +220,19 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 		err = cmp.Or(w.checkCorrections(stored), w.checkSchemas(ctx, stored))
 	}
 	if err == nil {
-		_, err = w.readSiblings(ctx, admin) // Only now does that fence those of an earlier timeline.
+		siblings, err = w.readSiblings(ctx, admin) // Only now does that fence those of an earlier timeline.
+	}
+	if err == nil {
+		err = w.stillHasForms(append(siblings, stored))
 	}
 	if err == nil {
 		err = w.checkUnused(ctx, admin, stored)
 	}
 	if err == nil {
 		err = w.claimTopics(ctx, admin, stored.Progress)
+	}
+	if err == nil {
+		err = w.migrateColumns(ctx, admin, append(siblings, stored))
 	}
 	if err == nil {
 		err = w.checkPartitions(stored)
@@ -280,11 +290,15 @@ func (w *writer) batchBytes(name string) int {
 // admit reads the last progress, and asks whether this copy may follow it.
 func (w *writer) admit(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel) (progressRecord, error) {
 	stored, err := w.readProgress(ctx, admin, isolation, w.session.Partition.Index)
+	if err != nil {
+		return stored, err
+	}
+	stored, moved, err := w.withMoves(ctx, admin, stored)
 	if err == nil {
 		err = w.session.Admit(stored.Progress)
 	}
-	if err == nil {
-		stored, err = w.checkTopics(ctx, admin, stored)
+	if err != nil {
+		return stored, err
 	}
-	return stored, err
+	return w.checkTopics(ctx, admin, stored, moved)
 }

@@ -19,11 +19,24 @@ const ownerSuffix = ".owner"
 // Compaction would keep the last claim, and it is the first that counts.
 var ownerSettings = settings{"cleanup.policy": "delete", "retention.ms": "-1", "retention.bytes": "-1"}
 
+func newOwnerTopic(name string) newTopic {
+	return newTopic{name: name, partitions: 1, needed: ownerSettings}
+}
+
+// ownersProducer writes outside the sink's transactions, so that the others see a record at once.
+func (w *writer) ownersProducer() (*kgo.Client, error) {
+	return w.connect(kgo.RecordPartitioner(kgo.ManualPartitioner()))
+}
+
+func (w *writer) scanOwners(ctx context.Context, admin *kadm.Client, names []string, yield func(*kgo.Record) bool) error {
+	return w.scan(ctx, admin, kgo.ReadUncommitted(), names, math.MaxInt64, yield)
+}
+
 // ownerTopics returns those in which this partition has yet to claim a table's topic.
 func (w *writer) ownerTopics(stored sink.Progress) (wanted []newTopic) {
 	for _, t := range w.topics {
 		if _, begun := stored.Since[t.table.Name]; !begun {
-			wanted = append(wanted, newTopic{name: t.name + ownerSuffix, partitions: 1, needed: ownerSettings})
+			wanted = append(wanted, newOwnerTopic(t.name+ownerSuffix))
 		}
 	}
 	return wanted
@@ -55,7 +68,7 @@ func (w *writer) claimTopics(ctx context.Context, admin *kadm.Client, stored sin
 	if err := createTopics(ctx, admin, wanted); err != nil {
 		return err
 	}
-	producer, err := w.connect(kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	producer, err := w.ownersProducer()
 	if err != nil {
 		return err
 	}
@@ -66,7 +79,7 @@ func (w *writer) claimTopics(ctx context.Context, admin *kadm.Client, stored sin
 			return err
 		}
 		var owner string
-		err := w.scan(ctx, admin, kgo.ReadUncommitted(), []string{claims.name}, math.MaxInt64, func(r *kgo.Record) bool {
+		err := w.scanOwners(ctx, admin, []string{claims.name}, func(r *kgo.Record) bool {
 			if string(r.Key) == t.id {
 				owner = string(r.Value)
 			}

@@ -30,7 +30,7 @@ func (w *writer) register(ctx context.Context, all []progressRecord) error {
 			return err
 		}
 	}
-	f.schemas, f.unconfirmed = make([]usedSchema, len(w.topics)), make([]bool, len(w.topics))
+	f.schemas, f.unconfirmed, f.seen = make([]usedSchema, len(w.topics)), make([]bool, len(w.topics)), make([]time.Time, len(w.topics))
 	own := all[len(all)-1]
 	for _, t := range w.topics {
 		isNew := (!own.has(t) || own.Unanswered(t.table.Name)) && !hasRecords(all, t)
@@ -61,14 +61,14 @@ func (w *writer) wouldRegister(ctx context.Context, t *topic) bool {
 		return refusal.ErrorCode == sr.ErrSubjectNotFound.Code || refusal.ErrorCode == sr.ErrVersionNotFound.Code
 	}
 	return err == nil && !slices.ContainsFunc(versions, func(version int) bool {
-		verdict, err := w.cfg.Registry.CheckCompatibility(ctx, t.subject(), version, sr.Schema{Schema: avroSchema(t.table)})
+		verdict, err := w.cfg.Registry.CheckCompatibility(ctx, t.subject(), version, sr.Schema{Schema: avroSchema(t)})
 		return err != nil || !verdict.Is
 	})
 }
 
 // registerSchema has the registry add a topic's schema as a version, if it is new.
 func (w *writer) registerSchema(ctx context.Context, f *avroFormat, t *topic, all []progressRecord) error {
-	subject, schema := t.subject(), avroSchema(t.table)
+	subject, schema := t.subject(), avroSchema(t)
 	id, err := w.addVersion(ctx, subject, schema)
 	if err != nil {
 		err = fmt.Errorf("register the schema of table %s under the subject %s: %w", t.table.Name, subject, err)

@@ -22,8 +22,10 @@ import (
 
 const (
 	maxRegistryRequests = 8
-	// registryTimeout is how long a commit, whose transaction holds up readers, waits for a silent registry.
-	registryTimeout = 30 * time.Second
+	// lookGap spaces a whole sink's looks at schemas that committed records already have. A hosted registry allows all its clients 75 reads a second.
+	lookGap = 100 * time.Millisecond
+	// idleLookGap spaces the looks at the schema of a table that has had no record since the last.
+	idleLookGap = 10 * time.Second
 	// registryPatience rides out a change of the registry's logins or of its proxy.
 	registryPatience = 5 * time.Minute
 )
@@ -71,6 +73,8 @@ func (f shapeField) meaning() string {
 	switch logical, ok := f.Type[1].(object); {
 	case !ok:
 		return fmt.Sprint(f.Type[1])
+	case logical["logicalType"] == nil:
+		return fmt.Sprint(logical["type"])
 	case logical["scale"] == nil:
 		return fmt.Sprint(logical["logicalType"])
 	default:
@@ -102,11 +106,6 @@ func (w *writer) checkSchemas(ctx context.Context, p progressRecord) error {
 	}
 	for _, t := range w.topics {
 		if p.hasUnrecordedSchemas(t) {
-			for _, c := range t.table.Columns {
-				if was, had := p.Columns.TypeOf(t.table.Name, c.Name); had && (was.Kind != c.Type.Kind || was.Scale != c.Type.Scale) {
-					return w.unreadable(t, fmt.Errorf("the column %s as %s, which Avro cannot read as %s", c.Name, was, c.Type))
-				}
-			}
 			// That release registered a schema before it stored any progress.
 			if _, err := w.cfg.Registry.SchemaByVersion(ctx, t.subject(), -1); w.isUnregistered(err) {
 				return w.lostSchema(t, "the subject "+t.subject())
@@ -126,7 +125,7 @@ func (w *writer) checkSchemas(ctx context.Context, p progressRecord) error {
 			case shape.digest() != used.Digest:
 				return w.lostSchema(t, fmt.Sprint("schema ", used.ID))
 			default:
-				if err := shape.checkReadableAs(shapeOf(avroSchema(t.table))); err != nil {
+				if err := shape.checkReadableAs(shapeOf(avroSchema(t))); err != nil {
 					return w.unreadable(t, err)
 				}
 			}
@@ -173,35 +172,53 @@ func (w *writer) noteSchemas() (added bool) {
 	return added
 }
 
-// stillHasSchemas comes before each commit. It fails unless the registry has the schemas of the commit's records, or with all, every
-// table's. The next connection finds out whether any committed record has lost its schema.
-func (w *writer) stillHasSchemas(ctx context.Context, all bool) error {
+// dueSchemas returns the topics whose schemas a commit must find in the registry: each that is getting its first records,
+// and as many of the others as the quota allows, longest unseen first. Those have committed records with the same ids already.
+func (w *writer) dueSchemas(f *avroFormat, now time.Time) (due []*topic) {
+	var others []*topic
+	for _, t := range w.topics {
+		switch i := t.table.Position; {
+		case !f.schemas[i].registered():
+		case f.unconfirmed[i] && !slices.Contains(w.schemas[t.id], f.schemas[i]):
+			due = append(due, t)
+		case f.unconfirmed[i] || now.Sub(f.seen[i]) >= idleLookGap:
+			others = append(others, t)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b *topic) int { return f.seen[a.table.Position].Compare(f.seen[b.table.Position]) })
+	last, gap := slices.MaxFunc(f.seen, time.Time.Compare), lookGap*time.Duration(w.session.Partition.Of)
+	allowed := int(min(now.Sub(last)/gap, maxRegistryRequests))
+	if w.session.Partition.Of == 1 { // One at each commit notices the loss of the whole registry at once.
+		allowed = max(allowed, 1)
+	}
+	return append(due, others[:min(allowed, len(others))]...)
+}
+
+// stillHasSchemas comes before each commit. If it fails, the next connection finds out whether any committed record has lost its schema.
+func (w *writer) stillHasSchemas(ctx context.Context) error {
 	f, ok := w.format.(*avroFormat)
 	if !ok {
 		return nil
 	}
 	var looks errgroup.Group
-	var looked bool
 	looks.SetLimit(maxRegistryRequests)
-	for _, t := range w.topics {
-		if used := f.schemas[t.table.Position]; used.registered() && (all || f.unconfirmed[t.table.Position]) {
-			looked = true
-			looks.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, registryTimeout)
-				defer cancel()
-				found, err := w.cfg.Registry.SchemaByID(ctx, used.ID)
-				if err != nil {
-					return fmt.Errorf("read schema %d from the registry: %w", used.ID, err)
-				} else if shapeOf(found.Schema).digest() != used.Digest {
-					return fmt.Errorf("the registry no longer has schema %d of topic %s", used.ID, t.name)
-				}
-				return nil
-			})
-		}
+	now := time.Now()
+	due := w.dueSchemas(f, now)
+	for _, t := range due {
+		used := f.schemas[t.table.Position]
+		f.unconfirmed[t.table.Position], f.seen[t.table.Position] = false, now
+		looks.Go(func() error {
+			found, err := w.cfg.Registry.SchemaByID(ctx, used.ID)
+			if err != nil {
+				return fmt.Errorf("read schema %d from the registry: %w", used.ID, err)
+			} else if shapeOf(found.Schema).digest() != used.Digest {
+				return fmt.Errorf("the registry no longer has schema %d of topic %s", used.ID, t.name)
+			}
+			return nil
+		})
 	}
-	clear(f.unconfirmed)
 	err := looks.Wait()
-	if err == nil && looked {
+	if err == nil && len(due) > 0 {
 		w.registryRefusals.End()
 	}
 	return err
@@ -239,5 +256,5 @@ func (w *writer) classifyRegistry(err error) error {
 	case http.StatusUnprocessableEntity:
 		return sink.Fatal(fmt.Errorf("%w; check that the registry and the subject have the mode READWRITE, and room for a schema of this size", err))
 	}
-	return sink.Fatal(fmt.Errorf("%w; check the path, user and password of --schema-registry, which answers %d", err, status))
+	return sink.Fatal(fmt.Errorf("%w; check the path, user and password of --schema-registry, which answers %d, or whether it wants --schema-registry-token or --schema-registry-cert", err, status))
 }

@@ -1,15 +1,19 @@
 package kafka
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -38,6 +42,53 @@ func TestAnEarlierReleasesAvroTopicNeedsItsSubject(t *testing.T) {
 		if err := w.checkSchemas(t.Context(), p); (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "lost or replaced") {
 			t.Errorf("%+v gives %v", c, err)
 		}
+	}
+}
+
+func TestAWholeSinkReadsFewSchemasAndEachInItsTurn(t *testing.T) {
+	t.Parallel()
+	const count, seconds = 32, 60
+	for _, partitions := range []uint32{1, 8} {
+		w := &writer{session: sink.Session{Partition: client.Partition{Of: partitions}}, schemas: map[string][]usedSchema{}}
+		f := &avroFormat{schemas: slices.Repeat([]usedSchema{{1, "a"}}, count), unconfirmed: slices.Repeat([]bool{true}, count), seen: make([]time.Time, count)}
+		for i := range count {
+			w.topics = append(w.topics, &topic{table: &tables.Table{Position: i}})
+		}
+		began := time.Now()
+		if due := w.dueSchemas(f, began); len(due) != count {
+			t.Errorf("only %d schemas are read before their first records", len(due))
+		}
+		w.schemas[""] = f.schemas[:1]
+		var reads uint32
+		for commit := range 10 * seconds {
+			now := began.Add(time.Duration(commit) * 100 * time.Millisecond)
+			for _, topic := range w.dueSchemas(f, now) {
+				f.seen[topic.table.Position], reads = now, reads+partitions
+			}
+		}
+		if oldest := slices.MinFunc(f.seen, time.Time.Compare); reads > 12*seconds || oldest.Before(began.Add(seconds/2*time.Second)) {
+			t.Errorf("%d partitions read %d schemas, and one last after %s", partitions, reads, oldest.Sub(began))
+		}
+	}
+}
+
+func TestARequestOverTheRegistrysQuotaIsRepeated(t *testing.T) {
+	t.Parallel()
+	var refused atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !refused.Swap(true) {
+			w.WriteHeader(http.StatusTooManyRequests)
+		} else if strings.Contains(string(body), "whole") {
+			_, _ = w.Write([]byte(`{"id":7}`))
+		}
+	}))
+	defer server.Close()
+	registry, err := sr.NewClient(sr.URLs(server.URL), sr.HTTPClient(RegistryClient(server.Client().Transport)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if id, err := registry.RegisterSchema(t.Context(), "loads-value", sr.Schema{Schema: "whole"}, -1, -1); id != 7 || err != nil {
+		t.Errorf("it gave %d, %v", id, err)
 	}
 }
 

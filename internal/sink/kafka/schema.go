@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -77,13 +78,12 @@ func keySchema(t *tables.Table, fields ...schema) schema {
 }
 
 // envelopeSchema's name is how ExtractNewRecordState knows a change from other records.
-func envelopeSchema(t *tables.Table, dropped ...schema) schema {
+func envelopeSchema(t *tables.Table, former []tables.Column) schema {
 	row := structOf(schemaName(t, "Value"), textKeyField, bytesKeyField)
-	for _, c := range t.Columns {
+	for _, c := range slices.Concat(t.Columns, former) {
 		// Even a "not null" column is null in a previous value that did not fit it.
 		row.Fields = append(row.Fields, columnSchema(c.Type).optional(c.Name))
 	}
-	row.Fields = append(row.Fields, dropped...)
 	value := stringSchema
 	if t.Value == tables.JSON {
 		value = jsonSchema
@@ -96,6 +96,9 @@ func envelopeSchema(t *tables.Table, dropped ...schema) schema {
 	return structOf(schemaName(t, "Envelope"),
 		row.optional("before"), row.optional("after"), source, field("op", "string"), field("ts_ms", "int64"), transaction.optional("transaction"))
 }
+
+// zonedTimestamp is Debezium's name for a time in ISO 8601.
+const zonedTimestamp = "io.debezium.time.ZonedTimestamp"
 
 func columnSchema(t tables.Type) schema {
 	switch t.Kind {
@@ -110,7 +113,7 @@ func columnSchema(t tables.Type) schema {
 	case tables.BooleanKind:
 		return schema{Type: "boolean"}
 	case tables.TimestampKind:
-		return schema{Type: "string", Name: "io.debezium.time.ZonedTimestamp"}
+		return schema{Type: "string", Name: zonedTimestamp}
 	case tables.DateKind:
 		return schema{Type: "int32", Name: "org.apache.kafka.connect.data.Date"}
 	case tables.DecimalKind:

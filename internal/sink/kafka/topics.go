@@ -192,6 +192,9 @@ func (w *writer) readSiblings(ctx context.Context, admin *kadm.Client) (known []
 			continue
 		}
 		sibling, err := w.readSibling(ctx, admin, i)
+		if err == nil {
+			sibling, _, err = w.withMoves(ctx, admin, sibling)
+		}
 		if err = cmp.Or(err, w.session.CheckSibling(i, sibling.Progress), w.checkCorrections(sibling), w.checkSchemas(ctx, sibling)); err != nil {
 			return known, err
 		}
@@ -227,9 +230,9 @@ func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation
 	if err := json.Unmarshal(last, &stored); err != nil {
 		return stored, sink.Fatal(fmt.Errorf("read the sink's progress in topic %s: %w", w.progressTopic(partition), err))
 	}
-	if i := slices.Index(stored.Requires, oneKeyFieldFeature); i >= 0 {
-		stored.Requires, stored.oneKeyField = slices.Delete(stored.Requires, i, i+1), true
-	}
+	stored.oneKeyField = slices.Contains(stored.Requires, oneKeyFieldFeature)
+	stored.Requires = slices.DeleteFunc(stored.Requires, func(feature string) bool { return feature == oneKeyFieldFeature || feature == ownPartitionsFeature })
+	stored.asStored = stored.Progress
 	return stored, nil
 }
 

@@ -34,6 +34,14 @@ type topic struct {
 	maxBatchBytes int
 	limitedBy     string // The setting that gives that.
 	byKey         kgo.TopicPartitioner
+	form          topicForm
+
+	// columns are the table's, and sentColumns all that records under the topic's name have had. Both are nil in the feed's format.
+	columns, sentColumns columnTypes
+	// former are the columns that this connection's schemas have beyond the table's.
+	former []tables.Column
+	// used says that this connection has sent the topic a change.
+	used bool
 
 	// For each partition: the changes since its last checkpoint, and an offset
 	// above every record of this sink that the broker has acknowledged.
@@ -54,8 +62,6 @@ type topic struct {
 
 type writer struct {
 	*Destination
-	former   tables.Definitions // The next progressRecord.Former.
-	deleted  deletedTopics
 	cluster  string // Its id.
 	session  sink.Session
 	topics   []*topic // For each table.
@@ -221,7 +227,7 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	if reason != nil {
 		return reason
 	}
-	record.Partition = int32(t.byKey.Partition(record, len(t.sums)))
+	record.Partition, t.used = t.partitionOf(c.Key, record, w.session.Partition), true
 	if e.replayed {
 		record.Headers = replayedHeaders
 	} else if !c.Row {
@@ -277,8 +283,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			return classify(err)
 		}
 	}
-	surveys := time.Since(w.durabilityChecked) >= durabilityInterval
-	if surveys {
+	if time.Since(w.durabilityChecked) >= durabilityInterval {
 		if err := w.checkDurability(ctx, kadm.NewClient(w.producer)); err != nil {
 			return classify(err)
 		}
@@ -317,8 +322,11 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.awaitAcks(ctx); err != nil {
 		return err
 	}
-	if err := w.stillHasSchemas(ctx, surveys); err != nil {
+	if err := w.stillHasSchemas(ctx); err != nil {
 		return err
+	}
+	if err := w.fixColumns(ctx); err != nil {
+		return classify(err)
 	}
 	lengths, err := w.measureTopics(ctx)
 	if err != nil {
@@ -327,7 +335,6 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
 	record.Owed, record.Starts, record.Placed, record.Receipts = owed, w.starts, true, map[string][]receipt{}
-	record.Former, record.deletedTopics = w.former, w.deleted
 	firstOfSchema := w.noteSchemas()
 	if firstOfSchema { // The others take even an aborted record of progress at its word.
 		if err := w.CheckSiblings(ctx); err != nil {
@@ -339,14 +346,16 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
 		_, _, record.Receipts[t.name] = t.receipts.now()
 	}
+	record.Forms = map[string]topicForm{}
 	for _, t := range w.topics {
-		if t.rows.known {
+		if record.Forms[t.id] = t.form; t.rows.known {
 			record.RowHashes[t.table.Name] = t.rows.sum
 		}
+		if len(t.sentColumns) > 0 {
+			record.Recorded = append(record.Recorded, t.name)
+		}
 	}
-	if f, ok := w.format.(*debeziumFormat); ok && f.oneKeyField {
-		record.Requires = append(slices.Clone(p.Requires), oneKeyFieldFeature)
-	}
+	record.Requires = slices.Concat(p.Requires, w.features())
 	progress, _ := json.Marshal(record)
 	last := &kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress}
 	produce(last)
@@ -385,6 +394,17 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		w.session.Committed()
 	}
 	return classify(w.awaitMarkers(ctx, kadm.NewClient(w.producer), true))
+}
+
+// features returns what a build must know of this package to go on from this writer's progress.
+func (w *writer) features() (all []string) {
+	if f, ok := w.format.(*debeziumFormat); ok && f.oneKeyField {
+		all = append(all, oneKeyFieldFeature)
+	}
+	if slices.ContainsFunc(w.topics, func(t *topic) bool { return t.form.Divided }) {
+		all = append(all, ownPartitionsFeature)
+	}
+	return all
 }
 
 func (w *writer) awaitAcks(ctx context.Context) error {
