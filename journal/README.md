@@ -104,6 +104,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [closing-a-period](closing-a-period.md): how a close avoided reading the whole table, and why it reads it again.
 - [withholding](withholding.md): where fields are omitted or masked and rows filtered, and how billing is still audited.
 - [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
+- [kafka-one-writer](kafka-one-writer.md): why each partition of a topic has one writer, and what becomes of the topics that had several.
+- [kafka-column-types](kafka-column-types.md): a record of the columns by topic, and a new topic in place of two flags.
 - [standby-sinks](standby-sinks.md): how a second copy of a sink knows when to take over.
 - [iceberg](iceberg.md): why a log and not the catalog decides a commit, how tables are compacted, and what a change costs.
 - [iceberg-readers](iceberg-readers.md): why deletes are matched by a column of text, and how existing tables and their tags are rewritten.
