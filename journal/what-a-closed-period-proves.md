@@ -22,3 +22,15 @@ A state is not compared with its own sum by default, since a look-up of one key 
 ## Cost
 
 A close reads the period's changes once more. A bill hashes its changes, where it counted them, and a state does so with the changes of all later periods.
+
+These are three periods of 50,000 changes each, in a table of 300,000 rows with three typed columns, on a crowded machine:
+
+| | Time |
+|---|---|
+| Writing the changes | 1.1 to 1.2 s |
+| The close | 1.5 to 1.8 s |
+| Of that, working out the typed columns | 0.53 to 0.58 s |
+| The bill, with all its checks | 0.16 to 0.28 s |
+| The same sum over the history, with no check | 0.01 to 0.03 s |
+
+So a close costs 11 µs more for each change, and nothing more for each row. It looks each change up again by its address. Comparing the cells while it reads the values for the audit would save most of that, and was not tried.
