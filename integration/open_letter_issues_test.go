@@ -59,15 +59,15 @@ func TestCuredLettersGetANewColumnOnceInKafka(test *testing.T) {
 	k := startKafka(test, true)
 	t := &typedTrial{T: test, lab: startLab(test), system: k, name: "cured", file: filepath.Join(test.TempDir(), "tables.yaml")}
 	sync := func() { t.start("--dead-letter", "--until", t.lab.now(t).String()).expectExit(t, 0, "") }
-	t.declare(`amount: "decimal(13,3) not null"`)
-	writes := map[string]string{"cured/invoice/15": `{"amount":1,"miles":"far"}`}
+	t.declare("at: timestamp")
+	writes := map[string]string{"cured/invoice/15": `{"miles":"far"}`}
 	for id := 1000; id < 2000; id++ {
-		writes[fmt.Sprint("cured/invoice/", id)] = `{"miles":1}`
+		writes[fmt.Sprint("cured/invoice/", id)] = `{"at":1,"miles":1}`
 	}
 	must(t, t.lab.commit(t.Context(), writes))
 	t.from = t.lab.now(t)
 	sync()
-	t.declare(`amount: "decimal(13,3)", miles: bigint`)
+	t.declare(`at: "timestamp(s)", miles: bigint`)
 	sync()
 	sameLines(test, k.deadLetters(t, t.name, ""), "cured/invoice/15")
 	var rows, miles int
