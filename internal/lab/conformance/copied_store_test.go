@@ -16,6 +16,17 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
+// awaitAcceptable waits until status advises to accept a copy, and all the stores but the lost one have answered it.
+func (s site) awaitAcceptable(id string) {
+	s.Helper()
+	s.says("rangefeed store accept-copy", "status")
+	s.eventually("the copy waits for one store", func() bool {
+		return slices.ContainsFunc(s.fullStatus().Stores, func(store client.StoreStatus) bool {
+			return fmt.Sprint(store.ID) == id && len(store.WaitsFor) == 1
+		})
+	})
+}
+
 // Only two stores have a commit. One is lost, and the other, whose counts control has not heard, returns as an older copy.
 func TestACopiedStoreAndALostOneLoseNoCommitInSilence(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
@@ -37,7 +48,7 @@ func TestACopiedStoreAndALostOneLoseNoCommitInSilence(t *testing.T) {
 	lift()
 	s.must(errors.Join(os.RemoveAll(lost.Dir), putBack(copied), s.Start()))
 
-	s.says("rangefeed store accept-copy", "status")
+	s.awaitAcceptable(id)
 	if read, err := s.command("kv", "scan", "--timeout=4s").CombinedOutput(); err == nil {
 		t.Fatalf("no disk has the last commit, and a scan gives %q", read)
 	}
@@ -93,7 +104,7 @@ func acceptCopyBesideALaggingStore(t *testing.T, diesFirst bool) {
 	widen()
 	s.must(errors.Join(os.RemoveAll(lost.Dir), putBack(copied), s.Start()))
 
-	s.says("rangefeed store accept-copy", "status")
+	s.awaitAcceptable(id)
 	losses := s.decide("store", "accept-copy", id).Losses
 	if strings.TrimSpace(string(s.rangefeed(0, "kv", "get", "invoice/1"))) == "b" {
 		kept = append(kept, change(commit, "invoice/1", "b"))
@@ -133,7 +144,7 @@ func TestAnAcceptedCopyConfirmsNoRequestAndNoPositionThatItHasLost(t *testing.T)
 	hear()
 	s.must(errors.Join(os.RemoveAll(lost.Dir), putBack(copied), s.Start()))
 
-	s.says("rangefeed store accept-copy", "status")
+	s.awaitAcceptable(id)
 	s.decide("store", "accept-copy", id)
 	s.holds("invoice/1", "a")
 	s.refuses(position, s.acceptingLosses())
