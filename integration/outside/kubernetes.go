@@ -43,6 +43,10 @@ func StartKubernetes(t testing.TB) *Kubernetes {
 			if s != api { // The API server waits for the one, and the test for the other.
 				return nil
 			}
+			// The controllers exit if the server is not healthy within ten seconds of their start, and it answers before it is.
+			if err := k.Command(ctx, "kubectl", "get", "--raw", "/healthz").Run(); err != nil {
+				return err
+			}
 			return k.Command(ctx, "kubectl", "get", "namespace", "default").Run()
 		}
 		s.Start()
