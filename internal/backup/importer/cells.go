@@ -48,7 +48,12 @@ func (r *cellReader) readRecord(line []byte, cells []cell) ([]cell, error) {
 			return nil, err
 		}
 		c := cell{written: string(r.written), quoted: quoted}
-		if c.text = c.written; len(r.text) != len(r.written) {
+		switch n := len(r.written); {
+		case len(r.text) == n:
+			c.text = c.written
+		case quoted && len(r.text) == n-2:
+			c.text = c.written[1 : n-1]
+		default:
 			c.text = string(r.text)
 		}
 		if cells = append(cells, c); !bytes.HasPrefix(r.rest, r.delimiter) {
@@ -82,13 +87,25 @@ func (r *cellReader) readCell(quoted bool) error {
 		case b == '\r' && r.crlf && bytes.HasPrefix(r.rest, []byte("\r\n")):
 			r.take(2, '\n')
 		default:
-			r.take(1, b)
+			n := r.plainBytes()
+			r.take(n, r.rest[:n]...)
 		}
 		if len(r.written) > maxLineBytes {
 			return errLongCell
 		}
 	}
 	return nil
+}
+
+// plainBytes counts the next byte and all that follow it, up to one that may mean more than itself.
+func (r *cellReader) plainBytes() int {
+	delimiter := r.delimiter[0]
+	for i, b := range r.rest[1:] {
+		if b == delimiter || b == '"' || b == '\\' || b == '\r' || b == '\n' {
+			return 1 + i
+		}
+	}
+	return len(r.rest)
 }
 
 func (r *cellReader) atEndOfCell() bool {

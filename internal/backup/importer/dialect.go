@@ -54,7 +54,8 @@ type dialect struct {
 const (
 	sayWriter = "give --quotes csv if a spreadsheet, pandas or DuckDB wrote the file, --escapes postgres, mysql or spark if one of those did, " +
 		"or --quotes text if every character stands for itself"
-	sayNull = `give --escapes mysql or postgres if one of those wrote the file, with --quotes csv if quotes enclose its cells. ` +
+	quoteInDoubt = "a cell begins with a quote, which may enclose it or be part of it: " + sayWriter
+	sayNull      = `give --escapes mysql or postgres if one of those wrote the file, with --quotes csv if quotes enclose its cells. ` +
 		`Otherwise give --null '\N' if that is a null, or --null '' if it is text and empty cells are null`
 )
 
@@ -70,12 +71,10 @@ func doubt(message string, applies func(cell) bool) func(cell) error {
 
 var (
 	doubtEmpty     = doubt("a cell is empty, which may be a null or an empty text: "+sayWriter, func(c cell) bool { return c.written == "" })
-	doubtQuote     = doubt("a cell begins with a quote, which may enclose it or be part of it: "+sayWriter, func(c cell) bool { return strings.HasPrefix(c.written, `"`) })
+	doubtQuote     = doubt(quoteInDoubt, func(c cell) bool { return strings.HasPrefix(c.written, `"`) })
 	doubtBackslash = doubt("a cell has a backslash, which may begin an escape or be part of it: "+sayWriter, func(c cell) bool { return strings.Contains(c.written, `\`) })
 	doubtNullMark  = doubt(`a cell is \N, which may be a null or a text: `+sayNull, func(c cell) bool { return c.written == nullMark })
 	doubtNullWord  = doubt(`a cell is NULL: give --null NULL if that is a null, as from mysql --batch, or --null '\N' if it is text`, func(c cell) bool { return c.written == "NULL" })
-	doubtLines     = doubt("a quoted cell runs over lines that could be rows of their own: give --quotes csv if the quotes enclose one cell, or --quotes text if they are part of the cells",
-		func(c cell) bool { return strings.Contains(c.text, "\n") })
 	// A quote that is escaped as Spark and MySQL do it breaks the rules of CSV. A backslash does not.
 	doubtDoubled = doubt("a quoted cell has only doubled backslashes, which may each stand for one: "+
 		"give --escapes spark if Spark wrote the file, --quotes csv --escapes mysql if MySQL did, or else --escapes none",
@@ -84,8 +83,30 @@ var (
 		})
 )
 
+// doubtLines finds the cells that two stray quotes could have made of several rows. A spreadsheet that ends its rows
+// with CRLF breaks the lines of a cell with LF alone, and a cell without a delimiter has no row that is whole.
+func doubtLines(delimiter rune, s signs) func(cell) error {
+	rowEnd := "\n"
+	if s.crlf {
+		rowEnd = "\r\n"
+	}
+	return doubt("a quoted cell runs over lines that could be rows of their own: give --quotes csv if the quotes enclose one cell, or --quotes text if they are part of the cells",
+		func(c cell) bool {
+			return c.quoted && strings.Contains(c.written, rowEnd) && (s.columns == 1 || strings.ContainsRune(c.text, delimiter))
+		})
+}
+
+// doubtNeedlessQuotes finds the quotes that a writer of CSV had no cause to add. Excel's causes include a comma.
+func doubtNeedlessQuotes(delimiter rune, s signs) func(cell) error {
+	causes := "\"\n" + string(delimiter)
+	if s.crlf {
+		causes += ",;"
+	}
+	return doubt(quoteInDoubt, func(c cell) bool { return c.quoted && !strings.ContainsAny(c.text, causes) })
+}
+
 // chooseDialect takes commas and semicolons for the signs of CSV proper. A file with another delimiter is as often
-// one of PostgreSQL's or MySQL's, or has no quoting at all, so it may have only cells that all of those mean alike.
+// one of PostgreSQL's or MySQL's, so unless it shows its writer, it may have only cells that all of them mean alike.
 func (f *File) chooseDialect(ctx context.Context) (dialect, error) {
 	o, delimiter := f.options, cmp.Or(f.options.Delimiter, ',')
 	d := dialect{delimiter: []byte(string(delimiter)), nulls: o.Nulls}
@@ -98,12 +119,19 @@ func (f *File) chooseDialect(ctx context.Context) (dialect, error) {
 		case signs.quotedHeader:
 			o.Quotes = QuotesEnclose
 		case isCSV:
-			d.doubts = append(d.doubts, doubtLines)
+			d.doubts = append(d.doubts, doubtLines(delimiter, signs))
 		case signs.nullMark && !signs.plainBackslash:
 			o.Escapes, d.doubts = PostgresEscapes, append(d.doubts, doubtQuote)
 		default:
-			o.Quotes, d.doubts = QuotesAreText, append(d.doubts, doubtQuote)
-			if o.Nulls == nil {
+			o.Quotes = QuotesAreText
+			if signs.quotedCell {
+				o.Quotes, d.doubts = QuotesEnclose, append(d.doubts, doubtLines(delimiter, signs), doubtNeedlessQuotes(delimiter, signs))
+			}
+			// The databases write no header unasked, and none of these three.
+			fromSpreadsheet := o.Columns == nil && (signs.crlf || signs.quotedCell || signs.plainBackslash)
+			if o.Nulls == nil && fromSpreadsheet {
+				d.nulls = []string{""}
+			} else if o.Nulls == nil {
 				d.doubts = append(d.doubts, doubtEmpty, doubtNullWord)
 			}
 			if !signs.plainBackslash {
@@ -134,9 +162,12 @@ func (f *File) chooseDialect(ctx context.Context) (dialect, error) {
 
 // signs are what a file shows of its writer.
 type signs struct {
-	quotedHeader bool
-	nullMark     bool
-	// plainBackslash says that some backslash begins no escape.
+	// These three are of the first line.
+	columns            int
+	quotedHeader, crlf bool
+
+	quotedCell, nullMark bool
+	// plainBackslash says that some backslash begins no escape, or follows the drive of a Windows path.
 	plainBackslash bool
 }
 
@@ -147,15 +178,21 @@ func (f *File) survey(ctx context.Context, delimiter []byte, whole bool) (s sign
 		return s, err
 	}
 	line := in.nextRecord()
+	s.columns, s.crlf = 1+bytes.Count(line, delimiter), bytes.HasSuffix(line, []byte("\r\n"))
 	for name := range bytes.SplitSeq(line, delimiter) {
 		s.quotedHeader = s.quotedHeader || f.options.Columns == nil && bytes.HasPrefix(name, []byte{'"'})
 	}
 	for ; whole && !s.quotedHeader && line != nil && ctx.Err() == nil; line = in.nextRecord() {
+		if bytes.IndexByte(line, '"') < 0 && bytes.IndexByte(line, '\\') < 0 {
+			continue
+		}
 		for rest := range bytes.SplitSeq(withoutEnding(line), delimiter) {
 			if string(rest) == nullMark {
 				s.nullMark = true
 				continue
 			}
+			rest, quoted := bytes.CutPrefix(rest, []byte{'"'})
+			s.quotedCell, s.plainBackslash = s.quotedCell || quoted, s.plainBackslash || beginsWithDrive(rest)
 			// A backslash at the end would be MySQL's, before a delimiter or a line break that is part of the cell.
 			for i := bytes.IndexByte(rest, '\\'); i >= 0 && i+1 < len(rest); i = bytes.IndexByte(rest, '\\') {
 				_, isEscape := escaped[rest[i+1]]
@@ -165,4 +202,9 @@ func (f *File) survey(ctx context.Context, delimiter []byte, whole bool) (s sign
 		}
 	}
 	return s, cmp.Or(ctx.Err(), in.Err())
+}
+
+// beginsWithDrive is true of C:\new, which a writer that escapes would give as C:\\new.
+func beginsWithDrive(text []byte) bool {
+	return len(text) > 2 && unicode.IsLetter(rune(text[0])) && bytes.HasPrefix(text[1:], []byte(`:\`)) && !bytes.HasPrefix(text[1:], []byte(`:\\`))
 }

@@ -15,17 +15,23 @@ func TestExportsKeepTheirNullsAndTheirText(t *testing.T) {
 		o             Options
 		content, want string
 	}{
-		"PostgreSQL's and DuckDB's CSV": {Options{}, "id,a,b,c,d\n1,,\"\",NULL,\"x\r\ny\"\n", `"a":null,"b":"","c":"NULL","d":"x\r\ny"`},
-		"a spreadsheet's":               {Options{Delimiter: ';'}, "id;a;b;c\r\n1;;\"x;\"\"\";C:\\new\r\n", `"a":null,"b":"x;\"","c":"C:\\new"`},
-		"CRLF throughout":               {Options{}, "id,a\r\n1,\"x\r\ny\"\r\n", `"a":"x\ny"`},
-		"PostgreSQL's text":             {tabs, "id\ta\tb\tc\td\n1\t\\N\t\t\\\\N\t5\" x\\ty\\r\\n\n", `"a":null,"b":"","c":"\\N","d":"5\" x\ty\r\n"`},
-		"MySQL's, without a header":     {Options{Delimiter: '\t', Columns: []string{"id", "a", "b"}}, "1\t\\N\tx\\\ty\\\n\\0\n", `"a":null,"b":"x\ty\n\u0000"`},
-		"MySQL's with quotes":           {Options{Quotes: QuotesEnclose, Escapes: MySQLEscapes}, "id,a,b,c\n1,\\N,\"\",\"5\\\", \\\\\"\n", `"a":null,"b":"","c":"5\", \\"`},
-		"the mysql client's":            {Options{Delimiter: '\t', Escapes: MySQLEscapes, Nulls: []string{"NULL"}}, "id\ta\tb\n1\tNULL\t\"x\\ny\"\n", `"a":null,"b":"\"x\ny\""`},
-		"Spark's":                       {Options{Escapes: SparkEscapes}, "id,a,b,c,d\n1,,\"\",\"x\\\"\\\\\",a\\\\b\n", `"a":null,"b":"","c":"x\"\\","d":"a\\\\b"`},
-		"R's":                           {Options{Delimiter: '\t', Nulls: []string{"NA"}}, "\"id\"\t\"a\"\t\"b\"\n1\tNA\t\"NA\"\n", `"a":null,"b":"NA"`},
-		"quotes around everything":      {Options{Nulls: []string{`""`}}, "\"id\",\"a\"\n\"1\",\"\"\n", `"a":null`},
-		"plain text with tabs":          {tabs, "id\ta\tb\t\n1\tC:\\new\\dir\t5\" \t\n", `"a":"C:\\new\\dir","b":"5\" "`},
+		"PostgreSQL's and DuckDB's CSV":  {Options{}, "id,a,b,c,d\n1,,\"\",NULL,\"x\r\ny\"\n", `"a":null,"b":"","c":"NULL","d":"x\r\ny"`},
+		"a spreadsheet's":                {Options{Delimiter: ';'}, "id;a;b;c\r\n1;;\"x;\"\"\";C:\\new\r\n", `"a":null,"b":"x;\"","c":"C:\\new"`},
+		"CRLF throughout":                {Options{}, "id,a\r\n1,\"x\r\ny\"\r\n", `"a":"x\ny"`},
+		"PostgreSQL's text":              {tabs, "id\ta\tb\tc\td\n1\t\\N\t\t\\\\N\t5\" x\\ty\\r\\n\n", `"a":null,"b":"","c":"\\N","d":"5\" x\ty\r\n"`},
+		"MySQL's, without a header":      {Options{Delimiter: '\t', Columns: []string{"id", "a", "b"}}, "1\t\\N\tx\\\ty\\\n\\0\n", `"a":null,"b":"x\ty\n\u0000"`},
+		"MySQL's with quotes":            {Options{Quotes: QuotesEnclose, Escapes: MySQLEscapes}, "id,a,b,c\n1,\\N,\"\",\"5\\\", \\\\\"\n", `"a":null,"b":"","c":"5\", \\"`},
+		"the mysql client's":             {Options{Delimiter: '\t', Escapes: MySQLEscapes, Nulls: []string{"NULL"}}, "id\ta\tb\n1\tNULL\t\"x\\ny\"\n", `"a":null,"b":"\"x\ny\""`},
+		"Spark's":                        {Options{Escapes: SparkEscapes}, "id,a,b,c,d\n1,,\"\",\"x\\\"\\\\\",a\\\\b\n", `"a":null,"b":"","c":"x\"\\","d":"a\\\\b"`},
+		"R's":                            {Options{Delimiter: '\t', Nulls: []string{"NA"}}, "\"id\"\t\"a\"\t\"b\"\n1\tNA\t\"NA\"\n", `"a":null,"b":"NA"`},
+		"quotes around everything":       {Options{Nulls: []string{`""`}}, "\"id\",\"a\"\n\"1\",\"\"\n", `"a":null`},
+		"a spreadsheet's with tabs":      {tabs, "id\ta\tb\tc\r\n1\t\tNULL\t5\" x\r\n", `"a":null,"b":"NULL","c":"5\" x"`},
+		"Excel's quotes among tabs":      {tabs, "id\ta\tb\tc\r\n1\t\"x, y\"\t\"5\"\"\"\t\"x\ty\nz\"\r\n", `"a":"x, y","b":"5\"","c":"x\ty\nz"`},
+		"Excel's lines among semicolons": {Options{Delimiter: ';'}, "id;a\r\n1;\"x;y\nz\"\r\n", `"a":"x;y\nz"`},
+		"pandas's quotes among tabs":     {tabs, "id\ta\tb\n1\t\t\"5\"\" x\"\n", `"a":null,"b":"5\" x"`},
+		"Windows paths":                  {tabs, "id\ta\tb\tc\n1\tC:\\temp\\new\tD:\\\t\n", `"a":"C:\\temp\\new","b":"D:\\","c":null`},
+		"PostgreSQL's Windows paths":     {tabs, "id\ta\tb\r\n1\tC:\\\\new\t\\N\r\n", `"a":"C:\\new","b":null`},
+		"plain text with tabs":           {tabs, "id\ta\tb\t\n1\tC:\\new\\dir\t5\" \t\n", `"a":"C:\\new\\dir","b":"5\" "`},
 	} {
 		c.o.Format = CSV
 		if got, want := outcome(t, c.content, c.o), `p/1 {"id":"1",`+c.want+`};`; got != want {
@@ -49,11 +55,11 @@ func TestACellInDoubtIsRefusedUntilItsAdviceIsFollowed(t *testing.T) {
 		{'\t', ``, map[string]string{"--quotes csv": `null`, "--escapes postgres": `""`, "--quotes text": `""`}},
 		{'\t', `"a"`, map[string]string{"--quotes csv": `"a"`, "--escapes postgres": `"\"a\""`, "--quotes text": `"\"a\""`}},
 		{'\t', `NULL`, map[string]string{"--null NULL": `null`, `--null '\N'`: `"NULL"`}},
-		{'|', `C:\new`, map[string]string{"--quotes csv": `"C:\\new"`, "--escapes postgres": `"C:\new"`, "--quotes text": `"C:\\new"`}},
+		{'|', `old\new`, map[string]string{"--quotes csv": `"old\\new"`, "--escapes postgres": `"old\new"`, "--quotes text": `"old\\new"`}},
 		{',', `\N`, map[string]string{"--escapes mysql": `null`, `--null '\N'`: `null`, "--null ''": `"\\N"`}},
 		{',', `"a\\b"`, map[string]string{"--escapes spark": `"a\\b"`, "--escapes none": `"a\\\\b"`}},
 		{',', `"5\" x"`, map[string]string{"--escapes spark": `"5\" x"`}},
-		{';', "\"a\nb\"", map[string]string{"--quotes csv": `"a\nb"`}},
+		{';', "\"a\n2;b\"", map[string]string{"--quotes csv": `"a\n2;b"`}},
 	} {
 		content := strings.ReplaceAll("id#x\n1#"+c.cell+"\n", "#", string(c.delimiter))
 		refusal := outcome(t, content, Options{Format: CSV, Delimiter: c.delimiter})
@@ -71,6 +77,16 @@ func TestMySQLsWordForNullIsNotTakenForTextUnasked(t *testing.T) {
 	t.Parallel()
 	if got := outcome(t, "id\tx\n1\tNULL\n", Options{Format: CSV, Delimiter: '\t', Escapes: MySQLEscapes}); !strings.Contains(got, "--null NULL") {
 		t.Errorf("it gives %s", got)
+	}
+}
+
+func TestAWindowsPathIsNotUnescapedBecauseOfANull(t *testing.T) {
+	t.Parallel()
+	const content = "id\ta\tb\n1\tC:\\temp\\new\t\\N\n"
+	refusal := outcome(t, content, Options{Format: CSV, Delimiter: '\t'})
+	got := outcome(t, content, Options{Format: CSV, Delimiter: '\t', Nulls: []string{nullMark}})
+	if !strings.Contains(refusal, `--null '\N'`) || got != `p/1 {"id":"1","a":"C:\\temp\\new","b":null};` {
+		t.Errorf("it gives %s, and then %s", refusal, got)
 	}
 }
 

@@ -89,15 +89,25 @@ func (f *File) errorAt(place int, err error) error {
 
 var errNotUTF8 = errors.New("the text is not UTF-8, and may be Latin-1 or Windows-1252: save the file as UTF-8")
 
-// parse checks a record, finds its key, and drops the space between its tokens.
-func (f *File) parse(d *jsontext.Decoder, value jsontext.Value) (row, error) {
-	if !utf8.Valid(value) {
-		return row{}, errNotUTF8
+// compact checks that a record is one JSON object, and drops the space between its tokens.
+func compact(value *jsontext.Value) error {
+	if !utf8.Valid(*value) {
+		return errNotUTF8
 	}
 	if err := value.Format(jsontext.PreserveRawStrings(true)); err != nil {
-		return row{}, fmt.Errorf("it is not one whole JSON object, as each line must be: %w", err)
+		return fmt.Errorf("it is not one whole JSON object, as each line must be: %w", err)
 	} else if value.Kind() != '{' {
-		return row{}, errors.New("it is not a JSON object: put one object on each line")
+		return errors.New("it is not a JSON object: put one object on each line")
+	}
+	return nil
+}
+
+// parse checks a record, and finds its key.
+func (f *File) parse(d *jsontext.Decoder, value jsontext.Value) (row, error) {
+	if f.options.Format != CSV { // Its objects have only names and cells that were checked as they were quoted.
+		if err := compact(&value); err != nil {
+			return row{}, err
+		}
 	}
 	id, err := field(d, value, f.options.Key)
 	r := row{key: append([]byte(f.options.Prefix), id...), value: value}

@@ -93,9 +93,10 @@ func rowsOf(t *testing.T, f *File) (rows string) {
 func TestStrayQuotesDoNotJoinRows(t *testing.T) {
 	const doubtful = "id\tn\r\n1\t\"big\r\n2\t5\"\r\n"
 	joined := []string{
-		"id\tn\tm\n1\t\"big\n2\ta\tb\n3\ta\tb\n4\t5\"\tb\n",               // Whole rows after a short one.
-		"id\tn\tm\n1\t\"big\n2\t5\"\tb\n", "id\tn\tm\n1\t\"big\n2\"\tb\n", // A short row and the next.
-		"id\tn\tm\n1\ta\t\"big\n2\t5\"\n", // Different columns.
+		"id\tn\tm\n1\t\"big\n2\ta\tb\n3\ta\tb\n4\t5\"\tb\n", // Whole rows after a short one.
+		"id\tn\tm\n1\t\"big\n2\t5\"\tb\n",                   // A short row and the next.
+		"id\n\"big\n5\"\n",                                  // Rows that need no delimiter.
+		"id\tn\tm\n1\ta\t\"big\n2\t5\"\n",                   // Different columns.
 	}
 	for _, between := range []string{"", "3\tplain\n", "\n", " \r\n", "\t\t\t\n", "3\tplain\n\n4\tplain\n", "short\n", "3\ttoo\twide\n"} {
 		joined = append(joined, strings.Replace(doubtful, "2\t", between+"2\t", 1))
@@ -111,6 +112,7 @@ func TestStrayQuotesDoNotJoinRows(t *testing.T) {
 	for _, c := range []struct{ quotes, content, want string }{
 		{QuotesAreText, doubtful, `p/1 {"id":"1","n":"\"big"};p/2 {"id":"2","n":"5\""};`},
 		{QuotesEnclose, doubtful, `p/1 {"id":"1","n":"big\n2\t5"};`},
+		{"", "id\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
 		{"", "\"id\"\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
 	} {
 		f, err := open(t, c.content, Options{Format: CSV, Delimiter: '\t', Quotes: c.quotes})
