@@ -26,7 +26,7 @@ The library decodes an unknown logical type as none, so the footer is decoded a 
 The last replaced two workarounds: a forged footer for DuckDB's differences of 33 bits, and a second read for the checksums of dictionaries. It also ended four refusals of sound files: Spark's empty V2 pages, its lz4, pyarrow's small pages and fastparquet's padding.
 
 Of the public files, 60 that pyarrow reads were compared with it cell by cell. Three differed: two with empty pages, where pyarrow gives no rows and the files' description says three, and a map without values, which pyarrow makes a list. Eight of the deliberately bad files are refused.
-63 files from pyarrow, DuckDB, Polars and fastparquet, with six codecs and both kinds of page, were equal. Speed was not measured.
+63 files from pyarrow, DuckDB, Polars and fastparquet, with six codecs and both kinds of page, were equal.
 
 ## CSV
 
@@ -41,10 +41,23 @@ With commas, all the writers that were tried agree that a bare empty cell is nul
 | Decide by what the rest of the column looks like | Wrong for postal codes, and for DuckDB's null texts |
 | Try each dialect, and take the one that reads the whole file | A short row rules out the right one. That is just how stray quotes joined rows |
 | Let typed columns take `""` for null | An application's empty amount would be billed as nothing, in silence |
-| Refuse a cell that the writers mean differently | Chosen. It costs one flag for a file with tabs that has an empty or quoted cell |
+| Refuse a cell that the writers mean differently | Chosen, where the file does not show its writer. It costs one flag |
 
-Two signs are still taken from the file: a quoted name in the header, and a cell `\N` among tabs when every backslash is an escape. A file with tabs from pandas whose text is `\N` would be misread by the second, unless it is given `--quotes csv`.
-`NULL` is never a null by default, since it is a name too. Among tabs it is refused, because `mysql --batch` writes it. Real exports of PostgreSQL, MySQL, Spark, DuckDB and pandas were imported.
+At first that refused every spreadsheet's file with tabs that had one empty cell, which used to import. So these signs are taken from the file:
+
+| Sign | Means | Is wrong for |
+|---|---|---|
+| A quoted name in the header | CSV's quotes | Nothing that was tried |
+| A cell `\N`, when every backslash is an escape | PostgreSQL's or MySQL's | A file from pandas whose text is `\N` |
+| A cell that begins as `C:\new` does | No escapes. Before this sign, `C:\temp` beside a `\N` got a tab | PostgreSQL's `Q:\nwhy`, in a table without a null |
+| A header, with CRLF, such a path, or quotes that CSV would need | A spreadsheet's: empty is null, and `NULL` is text | A database's export with a header, made on Windows, that has no `\N` |
+
+A file with LF and none of these is the same, byte for byte, from pandas with a null and from `mysql --batch` with an empty text. It is still refused.
+
+Cutting cells a byte at a time made the check of 600,000 rows of eight columns take 4.4 to 5.5 s of CPU, against 2.6 to 2.8 s with `encoding/csv`, on a shared machine. Copying runs of plain bytes gave 2.8 s.
+Not parsing again the JSON that the reader has just written gave 2.2 to 2.5 s. Parquet (3.8 to 4.7 s) and JSON lines (1.3 to 1.6 s) took the same before and after.
+
+`NULL` is never a null by default, since it is a name too. Among tabs without a sign it is refused, because `mysql --batch` writes it. Real exports of PostgreSQL, MySQL, Spark, DuckDB and pandas were imported.
 
 ## Times and booleans
 
@@ -58,7 +71,8 @@ Digits in a string are still proposed as text, since they may be a code. A colum
 Control's record of imports began with cluster version 3, and an empty record passed for "never imported". Nothing that was stored tells a cluster that was founded at version 3 from one that was upgraded to it.
 So the roster now records the version in which a cluster was founded, the record says so when it is passed on, and without that fact any import may be missing. This also replaced the special case of a rebuilt control.
 
-The cost is that every cluster from before version 4 needs `--existing keep` for new files, for good, as one does after a disaster.
+At first every cluster from before version 4 then needed `--existing keep` for good, which skips the record, and so lost the guard for its recorded imports too.
+An empty prefix cannot free it, since that is just what an import leaves whose rows have all been deleted. Only the operator knows, so `--trust-record` stores their word once. A later disaster ends that trust.
 
 An old `import` command writes like any other program, so nothing can record it. To refuse every missing key on every cluster older than `--gc-ttl` would cover that too. It was not chosen, because everybody would then always give `--existing keep`, which skips the record altogether.
-The marked test of this bug stood for the old command with a plain write on a new cluster. It is replaced by one on a real cluster of an earlier release, and the manual states the limit.
+Nor can the cluster refuse that command: for a file under 32 MiB, `d2c6d7c4`'s makes only the reads and commits of any Go program, with the same user agent. So that case stays a known issue, with its marked test.

@@ -51,6 +51,7 @@ If the command is interrupted, run it again: it skips the rows that are there.`,
 	f.StringArrayVar(&o.Nulls, "null", nil, "a `CELL` of CSV that stands for null, as the file has it; may be repeated (default: an empty cell without quotes, or \\N among escapes)")
 	f.StringSliceVar(&o.Columns, "columns", nil, "the `NAMES` of the columns, with commas between, for CSV that has no header")
 	f.StringVar(&o.Existing, "existing", "", "`WHAT` to do with keys that have another value or were deleted: keep or overwrite (default: keep them, and exit with an error)")
+	f.BoolVar(&o.TrustRecord, "trust-record", false, "state once, after an upgrade or a disaster, that no row of an import which the cluster has not recorded was deleted")
 	require(cmd, "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := chooseImportFormat(cmd, &o, args[0], *delimiter); err != nil {
@@ -118,7 +119,7 @@ func (f adminFlags) writeImport(file *importer.File) error {
 	defer db.Close()
 	return f.runQuietly(func(admin *client.Admin) error {
 		r, err := file.Write(f.cmd.Context(), db, admin)
-		if errors.Is(err, importer.ErrUndecided) {
+		if errors.Is(err, importer.ErrUndecided) || errors.Is(err, importer.ErrTooEarlyToTrust) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("the import is unfinished, and the same command resumes it: %w", err)

@@ -54,6 +54,21 @@ func (s *server) postImports(w http.ResponseWriter, r *http.Request) error {
 	return answer(w, &struct{}{}, err)
 }
 
+// postImportsTrust takes an operator's word that the record lacks no import so far.
+func (s *server) postImportsTrust(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Body(w, r, 1<<10).Err(); err != nil {
+		return err
+	} else if s.clusterVersion() < version.Fourth {
+		return httpapi.Conflict("this needs cluster version 4: run `rangefeed upgrade finalize` first")
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), quorumWait)
+	defer cancel()
+	return answer(w, &struct{}{}, s.imports.Update(ctx, func(record *pb.ImportsRecord) error {
+		record.SinceFounding, record.UnknownAfter = true, nil
+		return nil
+	}))
+}
+
 // forgetImports notes that the record may lack the imports that began above ts.
 func forgetImports(record *pb.ImportsRecord, ts uint64) {
 	if record.UnknownAfter == nil || ts < *record.UnknownAfter {
@@ -61,15 +76,15 @@ func forgetImports(record *pb.ImportsRecord, ts uint64) {
 	}
 }
 
-// knownImports returns the latest record. It may lack any import from before, unless the roster says that the cluster has
-// always kept it. That of a cluster which an earlier release created does not, and nor does that of a rebuilt control.
+// knownImports returns the latest record. It may lack any import from before, unless the roster or an operator says that the
+// cluster has always kept it. The roster of a cluster which an earlier release created does not, and nor does that of a rebuilt control.
 func (s *server) knownImports(ctx context.Context) (*pb.ImportsRecord, error) {
 	record, err := s.imports.Get(ctx)
 	if err != nil {
 		return nil, err
 	}
 	roster, err := s.roster.Get(ctx)
-	if version.Cluster(roster.GetFoundingVersion()) < version.Fourth {
+	if !record.SinceFounding && version.Cluster(roster.GetFoundingVersion()) < version.Fourth {
 		return &pb.ImportsRecord{Files: record.Files, UnknownAfter: new(uint64)}, err
 	}
 	return &pb.ImportsRecord{Files: record.Files, UnknownAfter: record.UnknownAfter, SinceFounding: true}, err

@@ -31,7 +31,7 @@ type ImportsRecord struct {
 	// If present, imports that began above this may be missing, since a disaster has lost their record.
 	UnknownAfter *uint64 `protobuf:"varint,2,opt,name=unknown_after,json=unknownAfter,proto3,oneof" json:"unknown_after,omitempty"`
 	// The record has been kept since the cluster and its ancestors were founded. Without this, any import may be missing.
-	// It is set only where control gives the record out, and needs cluster version 4.
+	// Control sets it as it gives the record out, and stores it only on an operator's word. It needs cluster version 4.
 	SinceFounding bool `protobuf:"varint,4,opt,name=since_founding,json=sinceFounding,proto3" json:"since_founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

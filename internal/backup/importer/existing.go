@@ -14,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/imported"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -28,6 +29,11 @@ var ErrUndecided = errors.New("give --existing keep to add only rows whose keys 
 
 // plan decides which rows the import may write, and records it unless it is refused.
 func (f *File) plan(ctx context.Context, db *kv.DB, admin *client.Admin) error {
+	if f.options.TrustRecord {
+		if err := f.trustRecord(ctx, admin); err != nil {
+			return err
+		}
+	}
 	var record *pb.ImportsRecord
 	err := f.retry(ctx, func() (err error) {
 		record, err = admin.Imports(ctx)
@@ -40,6 +46,21 @@ func (f *File) plan(ctx context.Context, db *kv.DB, admin *client.Admin) error {
 		return err
 	}
 	return f.retry(ctx, func() error { return admin.BeginImport(ctx, f.keys) })
+}
+
+// ErrTooEarlyToTrust ends an import with Options.TrustRecord in a cluster that cannot store that yet.
+var ErrTooEarlyToTrust = errors.New("nothing was written, since --trust-record needs cluster version 4: run `rangefeed upgrade finalize` first, or give --existing keep instead")
+
+func (f *File) trustRecord(ctx context.Context, admin *client.Admin) error {
+	return f.retry(ctx, func() error {
+		status, err := admin.Status(ctx)
+		if err != nil {
+			return err
+		} else if version.Cluster(status.ClusterVersion) < version.Fourth {
+			return ErrTooEarlyToTrust
+		}
+		return admin.TrustImports(ctx)
+	})
 }
 
 // findNewRows marks the place of each row whose key has no put or deletion in the stores. Unless the options say Keep, it
@@ -90,7 +111,7 @@ func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, 
 				firstWritten.Time().Format(client.TimeLayout), missing, ErrUndecided)
 		case imported.KnownUntil(record) < status.Horizon:
 			return fmt.Errorf("nothing was written, since the cluster was created by an earlier release, restored or rebuilt, and so cannot tell whether this file was imported before and %q has been deleted since; "+
-				"for a new file, either choice imports it all: %w", missing, ErrUndecided)
+				"if no row of an unrecorded import has been deleted, give --trust-record once, and new files need no flag from then on; otherwise %w", missing, ErrUndecided)
 		}
 		return nil
 	})

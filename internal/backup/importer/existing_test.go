@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/imported"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A site is a cluster without a capture node, which no import needs.
@@ -97,6 +98,30 @@ func TestAnExtractOfAnEarlierFilePutsBackNoDeletedRow(t *testing.T) {
 	for _, id := range "abcde" {
 		s.run(string(id), "", Result{}, ErrUndecided)
 	}
+}
+
+func TestAnExtractOfAnUnrecordedFilePutsBackNoDeletedRow(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "`import` can put back a long-deleted row that a command from before cluster version 3 imported into a new cluster", `gave \{Rows:1 Written:1 `) {
+		return
+	}
+	db, admin := connect(t)
+	s := site{t, db, admin}
+	s.write("a", kv.Write{Value: []byte(`{"id":"a"}`)}) // That is all that such an import leaves.
+	s.write("a", kv.Write{Delete: true})
+	s.until(func() error {
+		s.forget()
+		txn, err := db.Begin(t.Context())
+		if err != nil {
+			return err
+		}
+		changes, err := oldestChanges(t.Context(), db, txn.Start(), []row{{key: []byte("p/a")}})
+		if len(changes) > 0 {
+			return errors.New("the deletion has not been collected")
+		}
+		return err
+	})
+	s.run("a", "", Result{}, ErrUndecided)
 }
 
 func TestOnlyKeysThatAnEarlierFileMayHaveHadAreInDoubt(t *testing.T) {

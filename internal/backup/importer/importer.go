@@ -39,6 +39,8 @@ type Options struct {
 	KeepLast bool
 	// Existing is Keep or Overwrite. By default such a key is kept, and the import ends with ErrUndecided.
 	Existing string
+	// TrustRecord states, for this import and all later ones, that control's record lacks no import that matters.
+	TrustRecord bool
 	// RangeBytes is how much of the rows to put in each range. Default: 32 MiB.
 	RangeBytes uint64
 	Log        *slog.Logger

@@ -130,7 +130,7 @@ func (f *File) retry(ctx context.Context, step func() error) error {
 		if refusal, ok := errors.AsType[*client.AdminError](err); ok && refusal.Status == http.StatusForbidden {
 			return err
 		}
-		final := err == nil || errors.Is(err, ErrUndecided)
+		final := err == nil || errors.Is(err, ErrUndecided) || errors.Is(err, ErrTooEarlyToTrust)
 		if final || time.Since(began) > patience || !sleep.For(ctx, pause) {
 			return err
 		}
