@@ -13,12 +13,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Kubernetes is an API server with the controllers that make pods. It has no node, so no pod runs.
 type Kubernetes struct{ dir string }
 
-// StartKubernetes returns once the API server is ready.
+// StartKubernetes returns once the API server and the controllers are at work.
 func StartKubernetes(t testing.TB) *Kubernetes {
 	etcd, api, controllers := newServer(t), newServer(t), newServer(t)
 	k := &Kubernetes{api.dir}
@@ -39,17 +42,15 @@ func StartKubernetes(t testing.TB) *Kubernetes {
 	}
 	start := func(s *server, args ...string) {
 		s.command = func() *exec.Cmd { return k.Command(context.Background(), args[0], args[1:]...) }
-		s.ready = func(ctx context.Context) error {
-			if s != api { // The API server waits for the one, and the test for the other.
-				return nil
-			}
-			// The controllers exit if the server is not healthy within ten seconds of their start, and it answers before it is.
-			if err := k.Command(ctx, "kubectl", "get", "--raw", "/healthz").Run(); err != nil {
-				return err
-			}
-			return k.Command(ctx, "kubectl", "get", "namespace", "default").Run()
-		}
 		s.Start()
+	}
+	etcd.ready = func(context.Context) error { return nil } // The API server waits for it.
+	api.ready = func(ctx context.Context) error { return k.Command(ctx, "kubectl", "get", "namespace", "default").Run() }
+	controllers.ready = func(ctx context.Context) error {
+		if hasExited(controllers.running) {
+			return nil
+		}
+		return k.Command(ctx, "kubectl", "get", "serviceaccount", "default").Run() // One of them makes it.
 	}
 	start(etcd, "etcd", "--data-dir", etcd.dir, "--listen-client-urls", "http://"+storage, "--advertise-client-urls", "http://"+storage, "--listen-peer-urls", "http://"+peers)
 	start(api, "kube-apiserver", "--etcd-servers", "http://"+storage, "--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", "--endpoint-reconciler-type=none",
@@ -57,7 +58,21 @@ func StartKubernetes(t testing.TB) *Kubernetes {
 		"--service-account-issuer=test", "--service-account-key-file=key", "--service-account-signing-key-file=key")
 	start(controllers, "kube-controller-manager", "--kubeconfig=config", "--secure-port=0", "--leader-elect=false",
 		"--controllers=statefulset,deployment,replicaset,serviceaccount,disruption")
+	// They exit if the API server is not healthy within ten seconds of their start. Kubernetes would start them again.
+	for deadline := time.Now().Add(startTimeout); hasExited(controllers.running); controllers.Start() {
+		log, _ := os.ReadFile(filepath.Join(controllers.dir, "log"))
+		if t.Logf("the controllers have exited: %.1000s", log); time.Now().After(deadline) {
+			t.FailNow()
+		}
+		controllers.Crash()
+	}
 	return k
+}
+
+// hasExited leaves the process for Wait to collect.
+func hasExited(cmd *exec.Cmd) bool {
+	var info unix.Siginfo
+	return unix.Waitid(unix.P_PID, cmd.Process.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0
 }
 
 // Env is the environment in which kubectl and helm are found, and use this server.
