@@ -17,6 +17,10 @@ import (
 // snapshotOwner stands in place of a partition, in the name of a file that only one record's snapshot needs.
 const snapshotOwner = 0xffff
 
+// tagBit is added to the partition in the name of the deletes that it writes for a tag. No record lists those,
+// so after a rollback, the sweep of a build that never wrote them would remove them if it took them for its own.
+const tagBit = 0x8000
+
 var (
 	// anyName also matches the names of d2c6d7c4, which have "8fee" and say nothing of their table.
 	anyName     = regexp.MustCompile(`[0-9a-f]{8}-[0-9a-f]{4}-8(fee|e[0-9a-f]{2})-8[0-9a-f]{3}-[0-9a-f]{12}`)

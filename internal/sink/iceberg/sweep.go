@@ -158,7 +158,7 @@ func (s sweep) sweepTable(ctx context.Context, in *storage, oldest uint64, neede
 		case owner == snapshotOwner:
 			return record < oldest
 		default:
-			return owner == s.session.Partition.Index && record < s.settled
+			return (owner == s.session.Partition.Index || owner == s.session.Partition.Index|tagBit) && record < s.settled
 		}
 	}
 	var files []string

@@ -40,7 +40,7 @@ func (w *writer) upgradeTags(ctx context.Context, t *table) error {
 		}
 		tried[tags[i].Snapshot] = true
 		slog.Info("rewriting the deletes of a tag once, so that older readers apply them", "table", t.table, "tag", tags[i].name)
-		state, err := t.withPositionDeletes(ctx, tags[i].state, t.newName(w.session.Partition.Index, w.last.Number))
+		state, err := t.withPositionDeletes(ctx, tags[i].state, t.newName(w.session.Partition.Index|tagBit, w.last.Number))
 		if errors.Is(err, fs.ErrNotExist) { // Another partition has been quicker, or else no reader can answer either.
 			slog.Warn("a file of the tag is missing", "table", t.table, "tag", tags[i].name, "error", err)
 			continue
