@@ -36,6 +36,9 @@ It would have published deletes of a column that the schema lacks. So the fact i
 Earlier snapshots would stay wrong for those readers, so the rewrite expires them. Tags cannot expire, and their files must keep the columns that they had.
 So a tag keeps its data files, and its equality deletes become position deletes. That needs no index, since it is one merge of runs that no longer change. It takes a byte of memory for each row.
 
+A rollback to the real c8955f36 then destroyed a tag that had been made just before the upgrade. That build's sweep does not look into a recent snapshot, so it removed the position deletes, which bore its partition's number and were in no record.
+Naming them as a snapshot's own files would let another partition sweep them during a long rewrite, and a name without the table's stamp would never be swept. So they have the partition's number with one more bit, which the earlier build takes for another partition's.
+
 Killing the sink at each step of the rewrite found an older bug. The first snapshot after a restart gave its empty manifest of deletes the schema's id 0, whatever the columns were, so ClickHouse refused an edited table until the next commit.
 
 **Tests.** `TestOldReaders` in `integration/iceberg`. Its archives were written by the real c8955f36 and d2c6d7c4, and it first checks that the old Spark misreads them.

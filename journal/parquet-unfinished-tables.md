@@ -15,3 +15,4 @@ So a marker is named after the manifest that it comes before, and goes only once
 
 It costs a listing of each table's directory at each commit, and an upload and a removal while the table is unfinished.
 Such an engine can still see a part of an ordinary commit, since its files are moved one by one. The guide says when to read.
+One that is given only an hour's directory misses the marker: amid an edit, DuckDB summed 125.46 there for 125.5. A marker in each hour would cost thousands of uploads, so the guide has readers take the whole directory and filter by `time`.
