@@ -36,7 +36,7 @@ func TestConfluentsClientReadsAvroAcrossAnEditAndATakeover(t *testing.T) {
 			`tables: {invoices: {prefix: invoice/, columns: {n: bigint, rate: double, paid: boolean, at: timestamp, due: date, lines: json, `+columns+`}}}`)}
 	}
 	const first, second = `amount: "decimal(38,2)"`, `amount: "decimal(38,2)", carrier: text`
-	l.commit(t, "invoice/1", `{"n":-9007199254740993,"rate":0.1,"paid":true,"at":"2027-01-04T05:06:07.000008Z","due":"1969-12-31","lines":[1],`+
+	l.commit(t, "invoice/1", `{"n":-9007199254740993,"rate":0.1,"paid":true,"at":"2027-01-04T05:06:07.008Z","due":"1969-12-31","lines":[1],`+
 		`"amount":-123456789012345678901234567890123456.78,"carrier":"Müller"}`)
 	l.catchUp(t, args(registry+"/wrong", first)...).exits(1, "check the path")
 	l.catchUp(t, args(registry, first)...).exits(0, "")
@@ -57,7 +57,7 @@ func TestConfluentsClientReadsAvroAcrossAnEditAndATakeover(t *testing.T) {
 	lines := readAvro(t, k, registry, "invoices")
 	want := [][]string{
 		{`{"key": "b'invoice/1'", "before": null, "after": {"key": "invoice/1", "key_bytes": null, "n": -9007199254740993, "rate": 0.1, "paid": true, ` +
-			`"at": "2027-01-04T05:06:07.000008Z", "due": "1969-12-31", "lines": "[1]", "amount": "-123456789012345678901234567890123456.78", "value": "{`, `"op": "r"`, `"transaction": null`},
+			`"at": "2027-01-04 05:06:07.008000+00:00", "due": "1969-12-31", "lines": "[1]", "amount": "-123456789012345678901234567890123456.78", "value": "{`, `"op": "r"`, `"transaction": null`},
 		{`"carrier": null`, `"carrier": "Müller"`, `"op": "u"`, `"name": "avro", "db": "rangefeed", "table": "invoices", "snapshot": "true"`},
 		{`"fee": null`, `"op": "u"`},
 		{`"carrier": "Müller"`, `"amount": "1.28"`, `"op": "u"`, `"total_order": 1`},

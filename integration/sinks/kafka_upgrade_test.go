@@ -3,7 +3,6 @@
 package sinks
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 
@@ -76,32 +75,29 @@ func TestTopicsThatAnEarlierReleaseBegan(t *testing.T) {
 			t.Errorf("the last record lacks %s: %s", want, lines[len(lines)-1])
 		}
 	}
-	const value, asText = `{"n":1,"at":"2027-01-04T05:06:07.000008Z"}`, `"2027-01-04T05:06:07.000008Z"`
+	const value = `{"n":1,"at":"2027-01-04T05:06:07.000008Z","due":"2027-01-04T05:06:07.008Z"}`
+	const at, due = `"at": "2027-01-04 05:06:07.000008+00:00"`, `"due": "2027-01-04 05:06:07.008000+00:00"`
 
 	story("Avro without times goes on", func(t *testing.T) {
 		l.commit(t, "plain/1", value)
 		avro(t, earlier, "plain", "n: bigint").exits(0, "")
-		avro(t, l, "plain", "n: bigint, at: timestamp").exits(0, "")
-		expectLast(t, "plain", `"at": `+asText)
+		avro(t, l, "plain", "n: bigint, due: timestamp").exits(0, "")
+		expectLast(t, "plain", due)
 	})
-	story("Avro's microseconds are kept on request, and then loaded again", func(t *testing.T) {
+	story("Avro's microseconds are kept on request, and then moved", func(t *testing.T) {
 		l.commit(t, "times/1", value)
 		avro(t, earlier, "times", "at: timestamp").exits(0, "")
-		avro(t, l, "times", "at: timestamp").exits(1, "--resend times")
+		avro(t, l, "times", "at: timestamp").exits(1, "move the table to a new topic")
 		avro(t, l, "times", "at: timestamp", "--keep-old-topics").exits(0, "")
-		const both = "at: timestamp, too: timestamp from value.at"
+		const both = "at: timestamp, due: timestamp"
 		avro(t, l, "times", both).exits(0, "")
-		expectLast(t, "times", `"at": "2027-01-04 05:06:07.000008+00:00", "too": `+asText)
+		expectLast(t, "times", at+", "+due)
 
 		deleteTopics(t, k, "times")
-		avro(t, l, "times", both, "--resend=times").exits(1, "DELETE /subjects/times-value ")
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, registry+"/subjects/times-value", nil)
-		must(t, err)
-		answer, err := http.DefaultClient.Do(request)
-		must(t, err)
-		must(t, answer.Body.Close())
-		avro(t, l, "times", both, "--resend=times").exits(0, "")
-		expectLast(t, "times", `"at": `+asText)
+		avro(t, l, "times", both, "--resend=times").exits(1, "has had the column at in microseconds")
+		l.catchUp(t, "kafka", "--name=times", "--brokers", k.Addr, "--format=avro", "--schema-registry", registry, "--resend=times",
+			"--tables", tablesFile(t, `tables: {times: {prefix: times/, topic: times2, columns: {at: text, due: timestamp}}}`)).exits(0, "")
+		expectLast(t, "times2", `"at": "2027-01-04T05:06:07.000008Z", `+due)
 	})
 	story("its columns keep their types, and those that it dropped stay null", func(t *testing.T) {
 		l.commit(t, "fees/1", `{"amount":1,"n":1,"m":"many"}`)

@@ -19,10 +19,22 @@ Its classes show that nothing in our schema can change that. It makes a reader's
 
 None can mend the topics of `d2c6d7c4` either. They keep their records for ever, and a reader with a newer schema of milliseconds would misread those just as Flink does.
 
-**Fix.** We took the string after all, since a job that fails is better than one that is wrong by 57,000 years. It is Debezium's own form for a time with a zone, and the one that our JSON already has.
-Flink reads it as a `STRING`, and the guide's table casts that to a `TIMESTAMP(6)`. A job that declares the column as a `TIMESTAMP` fails at the first record.
-A topic that has microseconds is refused until it is loaded again, or [kept on request](../kafka-one-writer.md).
+**Fix.** A time is `timestamp-millis`, and one with finer digits is a misfit. The error's advice is a `text` column from the same field, which keeps every digit and needs no new mechanism.
+A topic that has microseconds is refused until its table moves to a new topic, or it is [kept on request](../kafka-one-writer.md).
 
-**Cost.** A time takes up to 28 bytes in place of 8, and Python's reader gives a `str` where it gave a `datetime`.
+**Text as the default was built first, and lost.** It was Debezium's `ZonedTimestamp`, as in our JSON, and is kept as [a patch](flink-misreads-avros-times.patch).
 
-**Tests.** `TestFlinkReadsTheTimesOfAnAvroTopic` runs the guide's table, and `TestTopicsThatAnEarlierReleaseBegan` has the earlier topics.
+| | Milliseconds | Text |
+|---|---|---|
+| A job that declares `TIMESTAMP(3)` | Is right | Fails at the first record. It needs a `STRING` and a cast |
+| Python's reader | Gives a `datetime` | Gives a `str` |
+| Times with microseconds, as Python and PostgreSQL write them | Are refused, until the column is replaced | Are exact |
+| A job that declares `BIGINT` and divides by 1000, as the earlier guide said | Gets 1970, with no error | Should fail, since a string is no `long` (not run) |
+| Size of a time in 2027 | 6 bytes | 21 to 28 bytes |
+
+Text never refuses a time, and is the better form on the third and fourth rows. Milliseconds won because users expect a `timestamp` column to be a time in their readers, and text is still there for whoever needs it.
+For the fourth row, the sink refuses milliseconds under a topic's name whose subject has had the column in microseconds.
+
+**Cost.** Users whose times have microseconds meet a refusal, and their `text` column is not checked or put into UTC. A job that is copied to a new topic with its division still in it is wrong, and only the changelog says so.
+
+**Tests.** `TestFlinkReadsTheTimesOfAnAvroTopic` runs the guide's table, `TestAvroRefusesAFinerTimeUntilItsColumnIsText` follows the advice, and `TestTopicsThatAnEarlierReleaseBegan` has the earlier topics.

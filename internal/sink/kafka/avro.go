@@ -82,11 +82,9 @@ func appendAvroImage(dst []byte, t *topic, key []byte, im image) []byte {
 	}
 	dst = appendTextOrBytes(append(dst, avroSet), key, t.table.Key)
 	for i := range t.table.Columns {
-		if c := &t.table.Columns[i]; t.isAvroText(c) && !im.row[i].Null {
-			dst = appendAvroBytes(append(dst, avroSet), c.Type.AppendText(make([]byte, 0, 32), im.row[i]))
-		} else {
-			dst = appendAvroColumn(dst, c.Type.Kind, im.row[i])
-		}
+		c := &t.table.Columns[i]
+		v, _ := t.toMillis(c, im.row[i])
+		dst = appendAvroColumn(dst, c.Type.Kind, v)
 	}
 	for range t.former {
 		dst = append(dst, avroNull)

@@ -43,18 +43,13 @@ func avroSchema(topic *topic) string {
 	return string(text)
 }
 
-// isAvroText reports whether a column is a time that the topic has as text. Flink takes any number for milliseconds, so no number is exact for all readers.
-func (t *topic) isAvroText(c *tables.Column) bool {
-	return c.Type.Kind == tables.TimestampKind && !slices.Contains(t.form.Micros, c.Name)
-}
-
 func (t *topic) avroType(c tables.Column) any {
-	if t.isAvroText(&c) {
-		return object{"type": "string", "connect.name": zonedTimestamp}
+	if t.inMillis(&c) {
+		return object{"type": "long", "logicalType": avroMillis}
 	}
 	return map[tables.Kind]any{
 		tables.TextKind: "string", tables.JSONKind: "string", tables.BigintKind: "long", tables.DoubleKind: "double", tables.BooleanKind: "boolean",
-		tables.TimestampKind: object{"type": "long", "logicalType": "timestamp-micros"},
+		tables.TimestampKind: object{"type": "long", "logicalType": avroMicros},
 		tables.DateKind:      object{"type": "int", "logicalType": "date"},
 		tables.DecimalKind:   object{"type": "bytes", "logicalType": "decimal", "precision": c.Type.Precision, "scale": c.Type.Scale},
 	}[c.Type.Kind]

@@ -66,12 +66,13 @@ func (w *writer) formOf(t *topic, all []progressRecord) (topicForm, error) {
 	form.Micros = slices.Compact(slices.Sorted(slices.Values(form.Micros)))
 
 	var fault, unharmed string
+	remedy := w.reloadRemedy(t.table) + ", and start its readers afresh"
 	switch {
 	case w.cfg.KeepOldTopics:
 		return form, nil
 	case len(form.Micros) > 0:
-		fault = fmt.Sprintf("it has the column %s as Avro's timestamp-micros, which Flink reads as milliseconds, and which a new topic has as text", form.Micros[0])
-		unharmed = "every reader takes that for microseconds"
+		fault = fmt.Sprintf("it has the column %s as Avro's timestamp-micros, which Flink reads as milliseconds", form.Micros[0])
+		remedy, unharmed = w.moveRemedy(t.table.Name, t.name), "every reader takes that for microseconds"
 		if several && !form.Divided {
 			unharmed += ", and none goes by event time"
 		}
@@ -81,8 +82,8 @@ func (w *writer) formOf(t *topic, all []progressRecord) (topicForm, error) {
 	default:
 		return form, nil
 	}
-	return form, sink.Fatal(fmt.Errorf("topic %s was begun by an earlier release, and %s; nothing has been changed: %s, and start its readers afresh; do likewise for any other such topic of the sink; "+
-		"or, only if %s, start each partition once with --keep-old-topics", t.name, fault, w.reloadRemedy(t.table), unharmed))
+	return form, sink.Fatal(fmt.Errorf("topic %s was begun by an earlier release, and %s; nothing has been changed: %s; do likewise for any other such topic of the sink; "+
+		"or, only if %s, start each partition once with --keep-old-topics", t.name, fault, remedy, unharmed))
 }
 
 func timestampColumns(columns tables.Definitions, t *tables.Table) (names []string) {

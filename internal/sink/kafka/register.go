@@ -33,6 +33,11 @@ func (w *writer) register(ctx context.Context, all []progressRecord) error {
 	f.schemas, f.unconfirmed, f.seen = make([]usedSchema, len(w.topics)), make([]bool, len(w.topics)), make([]time.Time, len(w.topics))
 	own := all[len(all)-1]
 	for _, t := range w.topics {
+		if !hasRecords(all, t) {
+			if err := w.checkFormerUnit(ctx, t); err != nil {
+				return err
+			}
+		}
 		isNew := (!own.has(t) || own.Unanswered(t.table.Name)) && !hasRecords(all, t)
 		if (isNew || own.has(t) && awaitsColumns(own.Progress, t)) && w.wouldRegister(ctx, t) {
 			continue

@@ -73,8 +73,6 @@ func (f shapeField) meaning() string {
 	switch logical, ok := f.Type[1].(object); {
 	case !ok:
 		return fmt.Sprint(f.Type[1])
-	case logical["logicalType"] == nil:
-		return fmt.Sprint(logical["type"])
 	case logical["scale"] == nil:
 		return fmt.Sprint(logical["logicalType"])
 	default:

@@ -97,9 +97,6 @@ func envelopeSchema(t *tables.Table, former []tables.Column) schema {
 		row.optional("before"), row.optional("after"), source, field("op", "string"), field("ts_ms", "int64"), transaction.optional("transaction"))
 }
 
-// zonedTimestamp is Debezium's name for a time in ISO 8601.
-const zonedTimestamp = "io.debezium.time.ZonedTimestamp"
-
 func columnSchema(t tables.Type) schema {
 	switch t.Kind {
 	case tables.TextKind:
@@ -113,7 +110,7 @@ func columnSchema(t tables.Type) schema {
 	case tables.BooleanKind:
 		return schema{Type: "boolean"}
 	case tables.TimestampKind:
-		return schema{Type: "string", Name: zonedTimestamp}
+		return schema{Type: "string", Name: "io.debezium.time.ZonedTimestamp"}
 	case tables.DateKind:
 		return schema{Type: "int32", Name: "org.apache.kafka.connect.data.Date"}
 	case tables.DecimalKind:

@@ -189,6 +189,9 @@ func (w *writer) isCheckpointKey(key []byte) bool {
 func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error) {
 	t := w.topicOf(c.Key)
 	w.row, reason = t.table.Row(w.row, c.Key, c.Value, c.Delete)
+	if reason == nil && w.cfg.Registry != nil && !c.Delete {
+		reason = t.checkMillis(c.Key, w.row)
+	}
 	if reason != nil {
 		return reason
 	}

@@ -23,7 +23,7 @@ var errNoZone = errors.New("has no zone; if such times are in UTC, give the colu
 func (t Type) fromTime(text string) (Value, error) {
 	switch at, err := parseTime(text); {
 	case err == nil, errors.Is(err, errNoZone) && t.InUTC:
-		return Value{Int: at.UnixMicro()}, nil
+		return Value{Int: at.UnixMicro(), Finer: at.Nanosecond()%int(time.Microsecond) != 0}, nil
 	case errors.Is(err, errNoZone):
 		return Value{}, err
 	}

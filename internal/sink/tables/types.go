@@ -49,6 +49,9 @@ type Value struct {
 	Decimal Decimal
 	Bytes   []byte
 
+	// Finer says that a time was written with digits beyond the microsecond, which Int lacks.
+	Finer bool
+
 	blocked bool // See field.find.
 }
 
@@ -185,7 +188,8 @@ func (t Type) fromEpoch(n number) (Value, error) {
 	if err != nil || !fits || micros < firstMicro || micros >= endMicro {
 		return Value{}, fmt.Errorf("is outside the years 1 to 9999, if its unit is %s", t.Epoch)
 	}
-	return Value{Int: micros}, nil
+	_, inexact := n.decimal(MaxPrecision, 0)
+	return Value{Int: micros, Finer: inexact != nil}, nil
 }
 
 // AppendText appends a value that is not null, as SQL or a person would write it.
