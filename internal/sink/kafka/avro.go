@@ -20,8 +20,10 @@ type avroFormat struct {
 	sent    map[*topic]bool     // Whether a topic has been given a record of that schema.
 	checked map[usedSchema]bool // Those that have passed checkSchemas on this connection.
 
-	unconfirmed []bool        // Whether each table has had a record since seen.
-	seen        []time.Time   // When stillHasSchemas last looked for each table's schema.
+	unconfirmed []bool      // Whether each table has had a record since seen.
+	seen        []time.Time // When stillHasSchemas last looked for each table's schema.
+	witnessed   int         // How many schemas were registered when witnesses last gave them all.
+	witnessedAt time.Time
 	held        []*kgo.Record // Those that wait for their schema's id.
 	heldBytes   int
 }

@@ -24,6 +24,8 @@ const (
 	maxRegistryRequests = 8
 	// lookGap spaces a whole sink's looks at schemas that committed records already have. A hosted registry allows all its clients 75 reads a second.
 	lookGap = 100 * time.Millisecond
+	// newestLookGap does the same for the look that each commit has, and so spaces the commits of a sink with many partitions.
+	newestLookGap = 25 * time.Millisecond
 	// idleLookGap spaces the looks at the schema of a table that has had no record since the last.
 	idleLookGap = 10 * time.Second
 	// registryPatience rides out a change of the registry's logins or of its proxy.
@@ -184,12 +186,25 @@ func (w *writer) dueSchemas(f *avroFormat, now time.Time) (due []*topic) {
 		}
 	}
 	slices.SortStableFunc(others, func(a, b *topic) int { return f.seen[a.table.Position].Compare(f.seen[b.table.Position]) })
-	last, gap := slices.MaxFunc(f.seen, time.Time.Compare), lookGap*time.Duration(w.session.Partition.Of)
-	allowed := int(min(now.Sub(last)/gap, maxRegistryRequests))
-	if w.session.Partition.Of == 1 { // One at each commit notices the loss of the whole registry at once.
-		allowed = max(allowed, 1)
-	}
+	last, gap := slices.MaxFunc(f.seen, time.Time.Compare), lookGap*time.Duration(max(w.session.Partition.Of, 2))
+	allowed := int(min(max(now.Sub(last)/gap, 0), maxRegistryRequests))
 	return append(due, others[:min(allowed, len(others))]...)
+}
+
+// witnesses returns the topics whose schemas show, before a commit with records, that the registry has not been replaced or set back.
+// Only such a registry gives an id to another schema, which readers would misread. It has then lost the highest id, so one look is enough.
+// But an id that is new to this connection may be that registry's own, and proves nothing about the others.
+func (w *writer) witnesses(f *avroFormat) []*topic {
+	if !slices.Contains(f.unconfirmed, true) {
+		return nil
+	}
+	id := func(t *topic) int { return f.schemas[t.table.Position].ID }
+	all := slices.DeleteFunc(slices.Clone(w.topics), func(t *topic) bool { return !f.schemas[t.table.Position].registered() })
+	if len(all) != f.witnessed {
+		f.witnessed = len(all)
+		return all
+	}
+	return []*topic{slices.MaxFunc(all, func(a, b *topic) int { return id(a) - id(b) })}
 }
 
 // stillHasSchemas comes before each commit. If it fails, the next connection finds out whether any committed record has lost its schema.
@@ -200,11 +215,23 @@ func (w *writer) stillHasSchemas(ctx context.Context) error {
 	}
 	var looks errgroup.Group
 	looks.SetLimit(maxRegistryRequests)
+	witnesses := w.witnesses(f)
+	if len(witnesses) > 0 {
+		select {
+		case <-time.After(newestLookGap*time.Duration(w.session.Partition.Of) - time.Since(f.witnessedAt)):
+			f.witnessedAt = time.Now()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	now := time.Now()
 	due := w.dueSchemas(f, now)
 	for _, t := range due {
-		used := f.schemas[t.table.Position]
 		f.unconfirmed[t.table.Position], f.seen[t.table.Position] = false, now
+	}
+	due = append(due, slices.DeleteFunc(witnesses, func(t *topic) bool { return slices.Contains(due, t) })...)
+	for _, t := range due {
+		used := f.schemas[t.table.Position]
 		looks.Go(func() error {
 			found, err := w.cfg.Registry.SchemaByID(ctx, used.ID)
 			if err != nil {

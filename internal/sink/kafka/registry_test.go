@@ -1,10 +1,13 @@
 package kafka
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -68,6 +71,55 @@ func TestAWholeSinkReadsFewSchemasAndEachInItsTurn(t *testing.T) {
 		}
 		if oldest := slices.MinFunc(f.seen, time.Time.Compare); reads > 12*seconds || oldest.Before(began.Add(seconds/2*time.Second)) {
 			t.Errorf("%d partitions read %d schemas, and one last after %s", partitions, reads, oldest.Sub(began))
+		}
+	}
+}
+
+func TestNoRecordIsCommittedAfterTheRegistryHasGivenItsIDAway(t *testing.T) {
+	t.Parallel()
+	const count = 32
+	for _, c := range []struct {
+		title      string
+		partitions uint32
+		lostFrom   int  // The first id that is another schema's afterwards.
+		late       bool // Whether the last table's schema is registered only then.
+	}{{"replaced", 2, 1, false}, {"set back", 1, count - 1, false}, {"replaced before a new schema", 2, 1, true}} {
+		w := &writer{Destination: &Destination{}, session: sink.Session{Partition: client.Partition{Of: c.partitions}}}
+		f := &avroFormat{unconfirmed: make([]bool, count), seen: make([]time.Time, count)}
+		for i := range count {
+			w.topics = append(w.topics, &topic{table: &tables.Table{Name: "t" + strconv.Itoa(i), Position: i}})
+			f.schemas = append(f.schemas, usedSchema{i + 1, shapeOf(avroSchema(w.topics[i])).digest()})
+		}
+		var lost atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			id, _ := strconv.Atoi(path.Base(r.URL.Path))
+			if lost.Load() && id >= c.lostFrom && (id < count || !c.late) {
+				id = id%count + 1
+			}
+			_ = json.NewEncoder(out).Encode(sr.Schema{Schema: avroSchema(w.topics[id-1])})
+		}))
+		defer server.Close()
+		var err error
+		if w.cfg.Registry, err = sr.NewClient(sr.URLs(server.URL)); err != nil {
+			t.Fatal(err)
+		}
+		all := slices.Clone(f.schemas)
+		if w.format, w.schemas = f, map[string][]usedSchema{"": all}; c.late {
+			f.schemas[count-1] = usedSchema{}
+		}
+		commit := func() error {
+			f.unconfirmed[count-2] = true
+			for i := range f.seen {
+				f.seen[i] = time.Now().Add(time.Hour) // No schema's turn has come.
+			}
+			return w.stillHasSchemas(t.Context())
+		}
+		if err := commit(); err != nil {
+			t.Fatal(err)
+		}
+		lost.Store(true)
+		if f.schemas = all; commit() == nil {
+			t.Errorf("%s: a record would be committed under another schema's id", c.title)
 		}
 	}
 }
