@@ -65,6 +65,7 @@ func TestARunningAvroSinkRidesOutItsRegistrysRefusals(t *testing.T) {
 	defer registry.Close()
 	l.commit(t, "load/1", "1")
 	running := l.start(t, "kafka", "--brokers", k.Addr, "--topic=loads", "--format=avro", "--schema-registry", registry.URL)
+	running.says("copying") // The cluster has its position a moment before it has begun.
 	for _, next := range []int32{http.StatusUnauthorized, http.StatusNotFound, 0} {
 		if !l.goesOn(running, "loads", "rangefeed sink kafka: ") {
 			t.Fatalf("the sink has ended at a passing %d", code.Load())
