@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
 // Kubernetes is an API server with the controllers that make pods. It has no node, so no pod runs.
@@ -61,7 +63,7 @@ func StartKubernetes(t testing.TB) *Kubernetes {
 	// They exit if the API server is not healthy within ten seconds of their start. Kubernetes would start them again.
 	for deadline := time.Now().Add(startTimeout); hasExited(controllers.running); controllers.Start() {
 		log, _ := os.ReadFile(filepath.Join(controllers.dir, "log"))
-		if t.Logf("the controllers have exited: %.1000s", log); time.Now().After(deadline) {
+		if note.Printf(t, "the controllers have exited: %.1000s", log); time.Now().After(deadline) {
 			t.FailNow()
 		}
 		controllers.Crash()
