@@ -19,10 +19,12 @@ A position's evidence may lie just below the horizon. It was already counted by 
 
 The node applies a horizon ten seconds after it has heard it. `gc --force` can put the horizon at the present, and without the wait a live reader that was milliseconds behind would get `resume_too_old`.
 
-A spilled run goes whole if its first change is at or below the horizon, as when the spill is full. A log that was set aside after a recovery is cut in the same way as the live one.
-It may be the last copy of lost commits, so cutting it whole would have destroyed those within seconds on a quiet node.
+A spilled run goes whole if its first change is at or below the horizon, as when the spill is full.
+
+A log that was set aside after a recovery is left alone. The first version cut it like the live one. But it may be the last copy of lost commits, which would then have gone
+four hours after the recovery, perhaps before anybody had looked, and within seconds of an upgrade. An operator can delete a log later, but cannot bring one back.
 
 **Cost.** At most one segment of 8 MiB is read and written every ten seconds, for each log. A reader without a name that falls below the horizon can no longer go on from the log.
-An operator who wants a log that was set aside must move it before the horizon passes.
+A deleted value stays in a log that was set aside until an operator deletes that log.
 
 **A wrong guess.** The first version closed the open file after every pass. The next frame would have created that file again, empty. Reading the code found it, and the test now appends between passes.

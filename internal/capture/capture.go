@@ -43,9 +43,6 @@ import (
 // waitNotice is how long control may be missing before the log says so.
 const waitNotice = 5 * time.Second
 
-// feedDir holds the shard, within the node's directory.
-const feedDir = "feed"
-
 // Config is a capture node's own settings.
 type Config struct {
 	Control []string
@@ -174,7 +171,7 @@ var errTimelineEnded = errors.New("the timeline has ended")
 func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err error) {
 	p := &pipeline{timeline: timelines.Current()}
 	fs := disk.Watch(vfs.Default, disk.Hooks{Begin: c.node.WatchDisk})
-	p.shard, err = c.openShard(c.cfg.shard(fs, filepath.Join(c.node.Dir, feedDir), timelines, c.node.Log))
+	p.shard, err = c.openShard(c.cfg.shard(fs, filepath.Join(c.node.Dir, "feed"), timelines, c.node.Log))
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // openShard first sets aside a log that was begun before a recovery of ranges. Any part of that may have commits which
-// the stores have lost, so it must not be served. It may also be their last copy, so it is kept until the horizon passes it.
+// the stores have lost, so it must not be served. It may also be their last copy, so it is left for an operator to delete.
 func (c *capture) openShard(cfg shard.Config) (*shard.Shard, error) {
 	logged, err := shard.Timelines(cfg)
 	if err != nil {
@@ -26,7 +26,7 @@ func (c *capture) openShard(cfg shard.Config) (*shard.Shard, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the disk is full or failing: %w", err)
 		}
-		c.node.Log.Warn("set the log aside, since it may have commits that a recovery of ranges has lost; it does not count towards --disk, and its changes are removed as the horizon passes them, so move it elsewhere if you need them", "kept", kept)
+		c.node.Log.Warn("set the log aside, since it may have commits that a recovery of ranges has lost; it does not count towards --disk, so delete it or move it elsewhere", "kept", kept)
 	}
 	return shard.Open(cfg)
 }

@@ -2,7 +2,6 @@ package log
 
 import (
 	"errors"
-	"io/fs"
 	"math"
 	"slices"
 
@@ -110,26 +109,4 @@ func (l *Log) copyAbove(s *segment, horizon timestamp.TS) (*segment, error) {
 	}
 	_, err = file.Write(frames[rest.base-s.base:])
 	return &rest, errors.Join(err, file.Close())
-}
-
-// ForgetIn is Forget for a log that is no longer served, whatever its timelines and shard.
-// It leaves alone the files that it cannot read as segments.
-func ForgetIn(cfg Config, horizon timestamp.TS) error {
-	names, err := cfg.FS.List(cfg.Dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, name := range names {
-		l, path := &Log{cfg: cfg}, cfg.FS.PathJoin(cfg.Dir, name)
-		s, unreadable := l.readSegment(path)
-		if unreadable != nil || s.from > horizon {
-			continue
-		}
-		rest, copyErr := l.copyAbove(s, horizon)
-		if copyErr == nil && rest != s {
-			copyErr = l.remove(path)
-		}
-		err = errors.Join(err, copyErr)
-	}
-	return err
 }

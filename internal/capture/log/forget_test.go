@@ -93,12 +93,3 @@ func TestReadersMissNothingWhileTheLogForgets(t *testing.T) {
 		must(t, l.Forget(horizon))
 	}
 }
-
-func TestALogThatWasSetAsideForgetsToo(t *testing.T) {
-	cfg := config(t)
-	must(t, resume(t, cfg, 125).Close())
-	for _, horizon := range []timestamp.TS{100, 114, 114, 125} {
-		must(t, ForgetIn(Config{FS: cfg.FS, Dir: cfg.Dir}, horizon))
-		expectOnDisk(t, cfg, horizon, 125)
-	}
-}

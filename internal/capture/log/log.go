@@ -180,7 +180,7 @@ func (l *Log) startSegmentLocked() {
 		l.segments = l.segments[:len(l.segments)-1]
 		l.stats.Bytes -= segmentHeaderBytes
 	}
-	l.segments = append(l.segments, &segment{timeline: l.cfg.Timelines.Current(), shard: l.cfg.Shard, base: l.end, end: l.end, from: l.reach, bytes: segmentHeaderBytes, salt: l.salt})
+	l.segments = append(l.segments, &segment{timeline: l.cfg.Timelines.Current(), base: l.end, end: l.end, from: l.reach, bytes: segmentHeaderBytes, salt: l.salt})
 	l.stats.Bytes += segmentHeaderBytes
 }
 
@@ -230,7 +230,7 @@ func (l *Log) create(s *segment) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := file.Write(s.encodeHeader()); err != nil {
+	if _, err := file.Write(l.encodeHeader(s)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -306,7 +306,7 @@ func FuzzDecodeFrame(f *testing.F) {
 }
 
 func FuzzOpenSegment(f *testing.F) {
-	header := (&segment{base: 1, from: 100}).encodeHeader()
+	header := (&Log{}).encodeHeader(&segment{base: 1, from: 100})
 	f.Add(slices.Concat(header, frame(101).encode(1), frame(102).encode(1+frameBytes)))
 	f.Add(slices.Concat(header, bytes.Repeat([]byte{0xff}, 100)))
 	f.Fuzz(func(t *testing.T, b []byte) {

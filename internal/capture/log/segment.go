@@ -29,7 +29,6 @@ var errForeign = errors.New("not a segment of this log")
 
 type segment struct {
 	timeline uint64
-	shard    change.Partition
 	base     Offset
 	from     timestamp.TS
 	end      Offset // Of the frames that are believed sound.
@@ -50,12 +49,12 @@ func (l *Log) remove(path string) error {
 	return nil
 }
 
-func (s *segment) encodeHeader() []byte {
+func (l *Log) encodeHeader(s *segment) []byte {
 	b := append([]byte(magic), 0, 0, 0, 0)
 	b = binary.BigEndian.AppendUint32(b, formatVersion)
 	b = binary.BigEndian.AppendUint64(b, s.timeline)
-	b = binary.BigEndian.AppendUint32(b, s.shard.Index)
-	b = binary.BigEndian.AppendUint32(b, s.shard.Of)
+	b = binary.BigEndian.AppendUint32(b, l.cfg.Shard.Index)
+	b = binary.BigEndian.AppendUint32(b, l.cfg.Shard.Of)
 	b = binary.BigEndian.AppendUint64(b, uint64(s.base))
 	b = binary.BigEndian.AppendUint64(b, uint64(s.from))
 	binary.BigEndian.PutUint32(b[4:], crc32.Checksum(b[8:], castagnoli))
@@ -71,9 +70,12 @@ func (l *Log) decodeHeader(b []byte) (*segment, error) {
 		return nil, fmt.Errorf("the log in %s has format version %d, and this build reads version %d; "+
 			"it is only a cache, so delete that directory and start again", l.cfg.Dir, v, formatVersion)
 	}
+	shard := change.Partition{Index: binary.BigEndian.Uint32(b[20:]), Of: binary.BigEndian.Uint32(b[24:])}
 	s := &segment{timeline: binary.BigEndian.Uint64(b[12:]), base: Offset(binary.BigEndian.Uint64(b[28:])), from: timestamp.TS(binary.BigEndian.Uint64(b[36:]))}
 	s.salt = Offset(binary.BigEndian.Uint64(b[checkedHeaderBytes:]))
-	s.shard = change.Partition{Index: binary.BigEndian.Uint32(b[20:]), Of: binary.BigEndian.Uint32(b[24:])}
+	if s.from >= l.cfg.Timelines.Trusted(s.timeline) || shard != l.cfg.Shard {
+		return nil, errForeign
+	}
 	return s, nil
 }
 
@@ -106,16 +108,7 @@ func Open(cfg Config) (*Log, error) {
 	return l, l.recoverEnds()
 }
 
-// openSegment returns the segment in a file, if it is one of this log's and can be its next.
 func (l *Log) openSegment(path string) (*segment, error) {
-	s, err := l.readSegment(path)
-	if err == nil && (s.from >= l.cfg.Timelines.Trusted(s.timeline) || s.shard != l.cfg.Shard || len(l.segments) > 0 && !s.mayFollow(l.last())) {
-		return nil, errForeign
-	}
-	return s, err
-}
-
-func (l *Log) readSegment(path string) (*segment, error) {
 	info, err := l.cfg.FS.Stat(path)
 	if err != nil {
 		return nil, err
@@ -131,7 +124,7 @@ func (l *Log) readSegment(path string) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if path != l.path(s.base) {
+	if path != l.path(s.base) || len(l.segments) > 0 && !s.mayFollow(l.last()) {
 		return nil, errForeign
 	}
 	s.bytes = info.Size()

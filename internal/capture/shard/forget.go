@@ -3,9 +3,6 @@ package shard
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/rangefeed/rangefeed/internal/capture/log"
 	"github.com/rangefeed/rangefeed/internal/capture/pending"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -19,13 +16,4 @@ func (s *Shard) Forget(horizon timestamp.TS) error {
 		return diskError(s.cfg.Dir, err)
 	}
 	return s.Flush()
-}
-
-// ForgetIn is Forget for the directory of a shard that has been set aside. Its spill and
-// its spools go whole, since only the process that wrote them could read them.
-func ForgetIn(fs vfs.FS, dir string, horizon timestamp.TS) error {
-	return errors.Join(
-		fs.RemoveAll(fs.PathJoin(dir, spillDir)), fs.RemoveAll(fs.PathJoin(dir, spoolDir)),
-		log.ForgetIn(log.Config{FS: fs, Dir: fs.PathJoin(dir, logDir)}, horizon),
-		log.ForgetIn(log.Config{FS: fs, Dir: fs.PathJoin(dir, previousDir)}, horizon))
 }

@@ -13,8 +13,8 @@ import (
 
 func TestACollectedValueLeavesCapturesDisk(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
-	dir := s.Captures[0].Dir
-	copies := func(value string) (n int) {
+	live, aside := filepath.Join(s.Captures[0].Dir, "feed"), filepath.Join(s.Captures[0].Dir, "retired", "cluster-0-earlier", "feed")
+	copies := func(dir, value string) (n int) {
 		_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error { // Files may vanish meanwhile.
 			b, _ := os.ReadFile(path)
 			n += bytes.Count(b, []byte(value))
@@ -25,10 +25,17 @@ func TestACollectedValueLeavesCapturesDisk(t *testing.T) {
 	s.commit("driver/1", "+15550004321")
 	horizon := s.commit("driver/1", "erased")[0].TS
 	later := s.commit("driver/2", "+15550009999")
-	s.eventually("capture has written the values", func() bool { return copies("+15550009999") == 1 })
-	s.must(os.CopyFS(filepath.Join(dir, "retired", "cluster-0-earlier", "feed"), os.DirFS(filepath.Join(dir, "feed"))))
+	s.eventually("capture has written the values", func() bool { return copies(live, "+15550009999") == 1 })
+	s.must(os.CopyFS(aside, os.DirFS(live)))
 
 	s.eventually("the horizon is raised", func() bool { return s.command("gc", "--force", "--horizon", fmt.Sprint(horizon)).Run() == nil })
-	s.eventually("the value is gone", func() bool { return copies("+15550004321") == 0 })
+	s.eventually("the value is gone", func() bool { return copies(s.Captures[0].Dir, "+15550004321") == copies(aside, "+15550004321") })
 	s.feed("from=%d&until=%d", horizon, later[0].TS).ends(later[0].TS, later)
+
+	// A second pass shows that the first has ended.
+	s.eventually("the horizon is raised again", func() bool { return s.command("gc", "--force", "--horizon", fmt.Sprint(later[0].TS)).Run() == nil })
+	s.eventually("the later value is gone", func() bool { return copies(live, "+15550009999") == 0 })
+	if copies(aside, "+15550004321") == 0 {
+		t.Error("a log that was set aside, and may be the last copy of lost commits, has been cut")
+	}
 }
