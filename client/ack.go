@@ -60,10 +60,10 @@ func (r *Reader) Ack(ctx context.Context) error {
 	if a.client == nil {
 		return errors.New("only a Reader with a Consumer can acknowledge")
 	}
+	a.owed, a.owesMore = 0, false
 	if r.place.inSnapshot || r.place.roll.active && ts == r.from {
 		return nil // The consumer must not resume beyond the remaining rows.
 	}
-	a.owed, a.owesMore = 0, false
 	atEnd := a.until != nil && ts == *a.until && ts != a.sent
 	if !a.urgent && !atEnd && a.sent != 0 && ts.Sub(a.sent) < quietAckEvery {
 		return nil

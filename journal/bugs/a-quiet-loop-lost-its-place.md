@@ -4,7 +4,13 @@
 
 **Cause.** That loop shows no checkpoints, and `ack()` names the last checkpoint, which lies before the item. `changes()`, both loops in asyncio, and Go's `Changes` and `Transactions` did the same. Java shows every checkpoint.
 
-**Fix.** Once the program has acknowledged all that it has been given, the loop acknowledges the checkpoints that it hides. Go has a new `Reader.Ack` to say so. An acknowledgement of the last item's own timestamp says so too.
+**Fix.** Once the program has acknowledged all that it has been given, the loop acknowledges the checkpoints that it hides. Go has a new `Reader.Ack` to say so. Python has `ack(all_done=True)`. An acknowledgement of the last item's own timestamp says so too.
+
+**A wrong first fix.** Python's plain `ack()` was at first taken to say so as well. That lost changes of a program that had been right: it saved a full batch, called `ack()`, and put the item in hand
+into the next batch. The loop acknowledged that item with the next checkpoint, and a kill a second later lost it. The client cannot tell this program from one that handles the item and then calls `ack()`.
+So a plain `ack()` covers the item only once half of `--max-hold` has passed with no other item. Collection waits that long, and an item that stays in a batch for longer is no longer protected.
+
+Go's `Reader.Ack` at first forgot a call amid a snapshot. A loop that acknowledged every row then never acknowledged the snapshot on a quiet prefix.
 
 Three cases are left alone on purpose:
 

@@ -133,12 +133,11 @@ class Feed(BaseFeed):
         finally:
             self._give_up()
 
-    async def ack(self) -> None:
+    async def ack(self, *, all_done: bool = False) -> None:
         """Acknowledges `checkpoint` as the feed's consumer. See `rangefeed.Feed.ack`."""
-        if (call := self._ack_due()) is not None:
+        if (call := self._ack_due(all_done)) is not None:
             ts, changes = self.checkpoint, self._unacknowledged
-            await _call(self._tries.nodes, call)
-            self._acknowledged(ts, changes)
+            self._acknowledged(await _call(self._tries.nodes, call), ts, changes)
 
     async def _take(self) -> Event | None:
         """Returns the next event, or None once the feed is over."""

@@ -200,16 +200,18 @@ class FeedTest(unittest.TestCase):
         self.assertEqual((requests, self.paths[1]), ([2, 2, 3, 3, 3, 4, 4, 5], "/v1/consumers/c/ack"))
 
     def test_a_loop_that_hides_checkpoints_acknowledges_them_only_once_the_program_is_done(self) -> None:
-        consumer, later = {"name": "c", "ts": "12", "lag_seconds": 0, "hold_left_seconds": 0}, 13 + (5000 << 18)
-        events = [checkpoint(11), B, checkpoint(13, B), checkpoint(14), checkpoint(later), END]
+        consumer = {"name": "c", "ts": "11", "lag_seconds": 40, "hold_left_seconds": 60}
+        later, half_hold = 13 + (5000 << 18), 11 + (50_000 << 18)
+        events = [checkpoint(11), B, checkpoint(13, B), checkpoint(14), checkpoint(later), checkpoint(half_hold), END]
         for loop, (options, handle, want) in itertools.product(("changes", "transactions"), (
-            ({}, lambda client, feed: feed.ack(), [11, 13, later]),
-            ({}, lambda client, feed: client.ack("c", B.ts), [11, 13, 13, later]),
+            ({}, lambda client, feed: feed.ack(all_done=True), [11, 13, later, half_hold]),
+            ({}, lambda client, feed: feed.ack(), [11, half_hold]),  # The item may still wait in a batch.
+            ({}, lambda client, feed: client.ack("c", B.ts), [11, 13, 13, later, half_hold]),
             ({}, lambda client, feed: None, [11]),
-            ({}, lambda client, feed: (feed.history, feed.ack()), [11]),
+            ({}, lambda client, feed: (feed.history, feed.ack(all_done=True)), [11]),
             ({"from_ts": 10}, lambda client, feed: None, []),
         )):
-            client = self.serve(events, *[[consumer]] * 4)
+            client = self.serve(events, *[[consumer]] * 5)
             feed = client.read(consumer="c", **options)
             for _ in getattr(feed, loop)():
                 handle(client, feed)

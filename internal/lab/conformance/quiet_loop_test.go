@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -56,6 +57,30 @@ func TestALoopThatShowsNoCheckpointsAcknowledgesThemOnlyOnceItsCallerIsDone(t *t
 			r.Close()
 			if at := must(feed.Consumer(ctx, name)).TS; c.follows && at != end || !c.follows && at >= item {
 				t.Errorf("%s stands at %d, with its item at %d and its end at %d", name, at, item, end)
+			}
+		}
+	}
+
+	// Rows count as items, although nothing can be acknowledged amid them.
+	for _, ifNew := range []client.Beginning{client.BeginWithSnapshot, client.BeginWithRolling} {
+		for kind, loop := range loops {
+			for _, done := range []bool{false, true} {
+				name := fmt.Sprint(kind, "-", ifNew, "-", done)
+				must(feed.Read(ctx, client.Options{Consumer: name, IfNew: ifNew})).Close() // The name then lies before each until.
+				rows := 0
+				for range 2 {
+					until := client.Timestamp(s.now())
+					r := must(feed.Read(ctx, client.Options{Consumer: name, IfNew: ifNew, Until: &until}))
+					loop(r, func(client.Timestamp) {
+						if rows++; done {
+							s.must(r.Ack(ctx))
+						}
+					})
+					r.Close()
+				}
+				if done && rows != 1 || !done && rows != 2 {
+					t.Errorf("in two runs, %s got its row %d times", name, rows)
+				}
 			}
 		}
 	}
