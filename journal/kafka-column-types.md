@@ -7,7 +7,7 @@ Two rounds of guards followed, `--reader-scale` and then `--reader-type`, by whi
 
 **The choice.** The columns are recorded in `TOPIC.owner`, which has the topic's name and outlasts it. The record is appended just before the first commit that has a column, and read back, so the first of two racing partitions wins.
 Any other type is refused under that name. The way forward is a new topic, for which readers make new tables, so nothing rests on the user's word. For that a table may now change its `topic`, once the old one has been deleted.
-The same record gives the types of the columns that have left, which stay in the schemas as nulls, in JSON and in Avro. Both flags went, and so did three records in the progress.
+The same record gives the types of the columns that have left, which stay in the schemas as nulls, in JSON and in Avro. JSON has the null in the row itself too, since a reader without schemas sets only the fields that it finds. Both flags went, and so did three records in the progress.
 
 | Option | Why not |
 |---|---|

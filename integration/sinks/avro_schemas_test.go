@@ -240,7 +240,7 @@ func TestKafkasColumnsAreWidenedBeforeTheirFirstRecordAndDroppedOnce(t *testing.
 		run("dropped", "", "--debezium", half).exits(0, "")
 	}
 	records := consume(t, k, "dropped") // All are of one key.
-	if last := string(records[len(records)-1].Value); !strings.Contains(last, `{"type":"int64","optional":true,"field":"n"}`) || strings.Contains(last, `"n":`) {
+	if last := string(records[len(records)-1].Value); !strings.Contains(last, `{"type":"int64","optional":true,"field":"n"}`) || strings.Count(last, `"n":`) != 2 || strings.Count(last, `"n":null`) != 2 {
 		t.Errorf("a connector would not make the dropped column null: %s", last)
 	}
 }

@@ -56,6 +56,7 @@ type debeziumTable struct {
 	*tables.Table
 	textKey, bytesKey, eitherKey, envelope wrapper
 	events                                 int64 // In the open transaction.
+	former                                 []tables.Column
 }
 
 func newDebeziumFormat(set *tables.Set, base string, schemas bool, s sink.Session) *debeziumFormat {
@@ -82,7 +83,8 @@ func newDebeziumFormat(set *tables.Set, base string, schemas bool, s sink.Sessio
 }
 
 func (f *debeziumFormat) describe(t *topic) {
-	f.tables[t.table.Position].envelope = f.wrap(envelopeSchema(t.table, t.former))
+	table := &f.tables[t.table.Position]
+	table.envelope, table.former = f.wrap(envelopeSchema(t.table, t.former)), t.former
 }
 
 func (f *debeziumFormat) appendKey(dst []byte, t *topic, key []byte) []byte {
@@ -197,6 +199,9 @@ func (t *debeziumTable) appendImage(dst, key []byte, im image) []byte {
 	for i := range t.Columns {
 		dst = append(append(append(dst, `,"`...), t.Columns[i].Name...), `":`...)
 		dst = appendColumn(dst, t.Columns[i].Type, im.row[i])
+	}
+	for i := range t.former { // A reader that has no schema sets only the fields that it finds.
+		dst = append(append(append(dst, `,"`...), t.former[i].Name...), `":null`...)
 	}
 	if !im.brief {
 		dst = appendBytes(append(dst, ','), "value", im.value, t.Value)
