@@ -3,8 +3,10 @@
 package integration
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -22,6 +24,7 @@ func TestOpenSearchAsUsersSetItUp(t *testing.T) {
 		"TemplateThatCannotBeObeyedIsRefused":        unsuitableTemplates,
 		"CellThatItsFieldCannotHoldIsRefused":        inexactCells,
 		"RefusedCellHasTwoWaysForward":               inexactCellsAdvice,
+		"OneRequestAcceptsEveryRefusedColumn":        severalInexactColumns,
 		"AliasOfTheUsersShowsOnlyRows":               usersAliases,
 		"AliasOfATemplateShowsNoPartOfALoad":         aliasOfATemplate,
 		"AliasesMoveOnlyOnceTheNewIndexHasCaughtUp":  replacingAnIndex,
@@ -164,6 +167,50 @@ func inexactCellsAdvice(t *testing.T, o openSearchSystem, l *lab) {
 	run("pings_v2", "pings_v2", "at: timestamp, url: text", "--replace", "pings").expectExit(t, 0, "")
 	o.expectCounts(t, "pings", map[string]int{finer: 1, "_exists_:url": 1})
 	o.expectFailures(t, "pings", `{"prefix":{"url.keyword":"x"}}`)
+}
+
+func severalInexactColumns(t *testing.T, o openSearchSystem, l *lab) {
+	run := func(name string, flags ...string) *process {
+		const table = `%s: {prefix: several/, columns: {at: timestamp, note: text, sum: "decimal(38,2)"}}`
+		return l.searchUntil(t, o, fmt.Sprintf(table, name), l.now(t), append(flags, "--name", name)...)
+	}
+	at, note, sum := `"at":"2027-01-01T04:00:00.0009Z"`, `"note":"`+strings.Repeat("x ", 6000)+`"`, `"sum":12345678901234567.01`
+	must(t, l.commit(t.Context(), map[string]string{"several/1": "{" + at + "," + note + "," + sum + "}"}))
+	refused := run("several")
+	refused.expectExit(t, 1, "the columns at, note, sum all have such values")
+	o.sendAdvisedPut(t, refused.output())
+	run("several").expectExit(t, 0, "")
+	o.expectCounts(t, "several", map[string]int{"_exists_:at AND _exists_:note AND _exists_:sum": 1})
+
+	// A dead letter is too short for the request, so it leads to the one in the guide.
+	run("lettered", "--dead-letter").expectExit(t, 0, "")
+	var stored struct{ Rangefeed sink.Progress }
+	must(t, o.call("GET", "/lettered-storage/_source/~progress:lettered.0", nil, &stored))
+	if letters := fmt.Sprint(stored.Rangefeed); !strings.Contains(letters, `"Values that a field cannot hold" in docs/sinks/opensearch.md`) {
+		t.Errorf("no letter leads to the guide: %s", letters)
+	}
+	guide, err := os.ReadFile("../docs/sinks/opensearch.md")
+	must(t, err)
+	request := regexp.MustCompile("PUT /invoices-storage/_mapping\n([^`]+)").FindSubmatch(guide)[1]
+	request = []byte(strings.NewReplacer("paid_at", "at", "amount", "sum").Replace(string(request)))
+	must(t, o.call("PUT", "/lettered-storage/_mapping", request, nil))
+	run("lettered").expectExit(t, 0, "")
+	sameLines(t, o.deadLetters(t, "lettered", "lettered"))
+	o.expectCounts(t, "lettered", map[string]int{"_exists_:at AND _exists_:note AND _exists_:sum": 1})
+
+	// Rows that were stored without the check stop the sink once, although each has another such column.
+	must(t, l.commit(t.Context(), map[string]string{"several/1": "{" + at + "}", "several/2": "{" + note + "}", "several/3": "{" + sum + "}"}))
+	run("several").expectExit(t, 0, "")
+	var progress map[string]map[string]json.RawMessage
+	must(t, o.call("GET", "/several-storage/_source/~progress:several.0", nil, &progress))
+	delete(progress["rangefeed"], "cells_checked")
+	unchecked, err := json.Marshal(progress)
+	must(t, err, o.call("PUT", "/several-storage/_doc/~progress:several.0", unchecked, nil))
+	must(t, o.call("PUT", "/several-storage/_mapping", []byte(`{"properties":{"at":{"type":"date"},"note":{"type":"text"},"sum":{"type":"double"}}}`), nil))
+	refused = run("several")
+	refused.expectExit(t, 1, "an earlier release has written")
+	o.sendAdvisedPut(t, refused.output())
+	run("several").expectExit(t, 0, "")
 }
 
 func usersAliases(t *testing.T, o openSearchSystem, _ *lab) {

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -60,6 +61,7 @@ func guessedIndexes(t *testing.T, o openSearchSystem, l *lab) {
 }
 
 func indexOfTheLastRelease(t *testing.T, o openSearchSystem, _ *lab) {
+	o.putTemplate(t, "of_c8955f36", `"mappings":{"properties":{"origin":{"type":"keyword"}}}`) // The mapping in that release's request overrides it.
 	name, table := o.restoreIndexOf(t, "c8955f36")
 	start := func(owner string) (*hand, error) {
 		h := takeOver(t, o.table(t, o.URL, table), owner)
@@ -71,6 +73,12 @@ func indexOfTheLastRelease(t *testing.T, o openSearchSystem, _ *lab) {
 	must(t, err, h.apply(20, put(20, name+"/3", `{"origin":"Los Banos","at":"2027-01-02T00:00:00.0009Z"}`), del(20, name+"/1")))
 	o.expectCounts(t, name, map[string]int{"*:*": 2, "Reno": 1, `origin.keyword:"Los Banos"`: 1, "at:>2027-01-01": 1})
 	o.expectUntyped(t, name, "value.pallets")
+
+	const issue = "An OpenSearch index that an earlier release created keeps that release's mapping"
+	o.excuseCount(t, issue, name, `{"term":{"origin":"Reno"}}`, 1, 0)
+	must(t, h.apply(30, put(30, name+"/4", `{"a":1,"a":"`+strings.Repeat("x", 11_000)+`"}`))) // A name that is there twice makes it value_text.
+	o.expectCounts(t, name, map[string]int{"_exists_:value_text": 1})
+	o.excuseCount(t, issue, name, `{"prefix":{"value_text.keyword":"{"}}`, 1, 0)
 
 	// The rows are not read again.
 	must(t, o.call("PUT", "/"+name+"-storage/_mapping", []byte(`{"properties":{"at":{"type":"date"}}}`), nil))

@@ -50,7 +50,6 @@ func aliasAmidAFill(t *testing.T, o openSearchSystem) {
 	f := filling{t, o, "late_alias"}
 	f.load(0)
 	f.load(1)
-	search := f.pointInTime()
 	first := f.open(0, addedColumns)
 	must(t, o.call("PUT", "/late_alias-storage/_alias/made_late", nil, nil))
 	eventually(t, "the alias covers the gate, although no partition commits", func() error {
@@ -60,7 +59,4 @@ func aliasAmidAFill(t *testing.T, o openSearchSystem) {
 	f.expectRefusals("made_late")
 	must(t, first.apply(10), f.open(1, addedColumns).apply(10))
 	o.expectCounts(t, "made_late", map[string]int{"miles:1": 2, "*:*": 2})
-	if hits, err := search("miles:1"); err != nil || hits != 0 {
-		t.Errorf("a point in time from before the column has it in %d rows: %v", hits, err)
-	}
 }

@@ -305,7 +305,10 @@ func TestOpenSearch(t *testing.T) {
 		"FailedChangeOfAliasesLeavesNoIndexBehind":          gateThatGetsNoAlias,
 		"NewlyUnindexedFieldHasNoWords":                     newlyUnindexedFields,
 		"LenientQuerySkipsOnlyFieldsWithoutAType":           lenientQueries,
-		"NarrowPatternCoversOnlyTheNamesOfTheMapping":       narrowPatterns,
+		"EveryRowOfAColumnIsCounted":                        everyRowOfAColumn,
+		"NoSearchFindsADeletedKey":                          searchesPastTheAliases,
+		"TimesAreComparedExactly":                           finerTimes,
+		"NarrowPatternAmongVeryManyFieldsIsRefused":         narrowPatterns,
 		"AliasThatIsMadeAmidAFillHidesTheColumnToo":         aliasAmidAFill,
 		"WidestTableLoads":                                  widestTable,
 	} {

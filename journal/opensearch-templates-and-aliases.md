@@ -47,6 +47,17 @@ We first made `date_nanos` the default, since times with microseconds are far mo
 
 With `date` and only whole milliseconds, all of these are right. We also thought of indexing a time outside 1970 to 2262 as the nearest one inside, but `< 1970-01-01` would then miss it.
 
+A second trial looked for a default that holds every value, and found none:
+
+| Default | Result |
+|---|---|
+| `date`, with a `date_nanos` beside it as `NAME.nanos` | The column's own name is still wrong: `gt 23:59:59.999` missed a row at 23:59:59.9995 |
+| `wildcard` with doc values, in place of a keyword | OpenSearch refused a text of 40,000 bytes, at the same limit of 32,766 |
+| Store the row, and put a lasting gate over the column | Not run. One row would fail every search of its column, and every `GET` by id, while the sink looked healthy |
+
+The first error named one column. An upgrade of an index with two times and a long text thus took three stops, each with its own `PUT`. One request now covers every such column of the refused row, or at an upgrade of the partition's rows in that index, which are read to their end for that.
+With `--dead-letter` the advice could not be followed as given: the letter's reason was cut before it, and the log's copy has escaped quotes, to which OpenSearch answers 400. The reason now names the guide first, and a test sends the guide's request.
+
 **Cost.** A table with microseconds, with texts of over 10,922 characters or with decimals of over 15 digits stops its sink until the user has chosen. An index from before this check is read once, and stops its sink in the same way.
 Whole values have no keyword in a new index, since refusing every long value would stop sinks that have no columns at all.
 
@@ -55,13 +66,18 @@ Whole values have no keyword in a new index, since refusing every long value wou
 [We had kept the guessing](opensearch-declared-types.md#indexes-that-are-already-there) for them, with wrong ranges that no mapping could turn into errors. The sink now refuses such an index and names the steps of a reload, and the guessing is deleted.
 The tests use indexes that the earlier builds really wrote, in `integration/testdata/opensearch`.
 
-## What stays a limit
+## What stays open
 
-| Limit | Why the sink cannot end it |
+A `lenient` query skips fields without a type. It asks for that, so that is a limit. We first called most of the following limits too, but no query asks for them, so they are known issues.
+
+| Known issue | Why the sink cannot end it |
 |---|---|
-| A `lenient` query skips fields without a type | The query asks for that |
 | A narrow pattern in `fields` skips names that the mapping has no room for | [Only stopping at ordinary data could prevent it](opensearch-guards.md#what-no-mapping-can-do). We had thought that this held for every query, but the same pattern inside a query string fails |
 | Amid a fill, some hits lack the new column | Documents are rewritten one by one, and an alias cannot hide a member of `_source`. A new index with `--replace` gains the column at one moment |
-| `INDEX-storage`, by name or by a pattern, has tombstones and no gate | An index has no filter of its own. `index.hidden` would keep patterns from it, but by OpenSearch's documents a search of all indexes would then leave the table out |
+| `INDEX-storage`, by name or by a pattern, has tombstones, and by name no gate | An index has no filter of its own. We tried `index.hidden`, with hidden aliases to write through. `loads*` was then right, but `*`, `_all` and `GET /_search` left the table out without an error, even in searches by words, which are right today |
+| An alias without the filter shows tombstones while the sink is stopped | Nothing of ours runs then |
+| A time in a query, or in a field of `value`, is rounded | The sink sees no query, and checks only columns |
+| An index of the last release keeps its mapping | A field cannot change. Refusing every such index would make all users reload for the few who have a template, or search a whole value's keyword |
 
-**Tests.** `TestOpenSearchAsUsersSetItUp`, and the stories `AliasThatIsMadeAmidAFillHidesTheColumnToo`, `LenientQuerySkipsOnlyFieldsWithoutAType` and `NarrowPatternCoversOnlyTheNamesOfTheMapping` of `TestOpenSearch`.
+**Tests.** `TestOpenSearchAsUsersSetItUp`, and the stories `AliasThatIsMadeAmidAFillHidesTheColumnToo` and `LenientQuerySkipsOnlyFieldsWithoutAType` of `TestOpenSearch`.
+The known issues show in its stories `NarrowPatternAmongVeryManyFieldsIsRefused`, `EveryRowOfAColumnIsCounted`, `NoSearchFindsADeletedKey` and `TimesAreComparedExactly`, and in `IndexOfTheLastReleaseIsCheckedOnceAndWorks`.

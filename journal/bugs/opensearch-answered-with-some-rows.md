@@ -10,7 +10,7 @@
 
 **Cost.** A table has no answers while any partition's first load is stopped or not begun. Each connection looks up each alias once more.
 
-[A later change](../opensearch-templates-and-aliases.md) closed the rest, by refusing such values and such indexes. We had left them open for these reasons:
+[A later change](../opensearch-templates-and-aliases.md) closed the following, by refusing such values and such indexes, and lists [what stays open](../opensearch-templates-and-aliases.md#what-stays-open). We had left them open for these reasons:
 
 - No type of OpenSearch has both the years and the microseconds of a `timestamp`. `date_nanos` takes only 1970 to 2262, and programs write the years 1 and 9999 for "unset" and "never". Refusing either kind of time would stop the sink at ordinary data.
 - Lucene takes no term of over 32,766 bytes. A shortened term would still be missed by a search for the whole text or its end, and a refusal would stop the sink at the long texts that searches by words are for.

@@ -1,13 +1,17 @@
 package opensearch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf16"
 
@@ -21,19 +25,48 @@ import (
 // A field with this entry in its "meta" takes them, since the user has accepted that.
 const inexactKey, inexactValue = "rangefeed", "inexact"
 
+const newIndexAdvice = `load a new index whose template maps %s as %s`
+
+// A cellError is about the first column that its field would round or pass over. Its advice covers any further ones, so that the sink stops only once.
+type cellError struct {
+	table                   *tables.Table
+	column, finding, better string
+	accepting               object // The definitions with which the fields take such values, by column.
+}
+
+// Error names the guide early, since a dead letter keeps only the beginning of its reason.
+func (e *cellError) Error() string {
+	var further string
+	if len(e.accepting) > 1 {
+		further = fmt.Sprintf("; the columns %s all have such values", strings.Join(slices.Sorted(maps.Keys(e.accepting)), ", "))
+	}
+	accept, _ := json.Marshal(object{"properties": e.accepting})
+	return fmt.Sprintf(`searches would be wrong about its column %s (see "Values that a field cannot hold" in docs/sinks/opensearch.md), %s%s; either `+newIndexAdvice+
+		", or accept that by sending PUT %s/_mapping %s and starting the sink again", e.column, e.finding, further, e.column, e.better, storage(e.table), accept)
+}
+
+// addReason returns the first of two reasons to refuse rows of one table, with the advice of both if one request can follow that.
+func addReason(first, next error) error {
+	var kept, added *cellError
+	if errors.As(first, &kept) && errors.As(next, &added) {
+		maps.Copy(kept.accepting, added.accepting)
+	}
+	return cmp.Or(first, next)
+}
+
 // checkCell returns the reason why searches would be wrong about one column of a row.
 func (m mapping) checkCell(t *tables.Table, c tables.Column, cell tables.Value) error {
 	f := m.top[c.Name]
 	if cell.Null {
 		return nil
 	}
-	const newIndex = `load a new index whose template maps %s as %s (see "Loading a new index" in docs/sinks/opensearch.md)`
 	unit := time.Microsecond
 	if c.Type.Kind == tables.DateKind {
 		unit = 24 * time.Hour
 	}
 	if f.Type == "date_nanos" && (cell.Int < 0 || cell.Int > math.MaxInt64/int64(unit)) {
-		return fmt.Errorf("its column %s is %s, and a field of date_nanos holds only the times from 1970 to 2262; "+newIndex, c.Name, c.Type.AppendText(nil, cell), c.Name, `{"type":"date"}`)
+		return fmt.Errorf("its column %s is %s, and a field of date_nanos holds only the times from 1970 to 2262; "+newIndexAdvice+` (see "Loading a new index" in docs/sinks/opensearch.md)`,
+			c.Name, c.Type.AppendText(nil, cell), c.Name, `{"type":"date"}`)
 	}
 	if f.Meta[inexactKey] == inexactValue {
 		return nil
@@ -53,9 +86,8 @@ func (m mapping) checkCell(t *tables.Table, c tables.Column, cell tables.Value) 
 	meta := map[string]string{}
 	maps.Copy(meta, f.Meta)
 	meta[inexactKey], definition["meta"] = inexactValue, meta
-	accept, _ := json.Marshal(object{"properties": object{c.Name: definition}})
-	return fmt.Errorf("searches would be wrong about its column %s, which is %.40q, since the field %s %s; either "+newIndex+", or accept that by sending PUT %s/_mapping %s and starting the sink again",
-		c.Name, c.Type.AppendText(nil, cell), name, loss, c.Name, better, storage(t), accept)
+	finding := fmt.Sprintf("which is %.40q, since the field %s %s", c.Type.AppendText(nil, cell), name, loss)
+	return &cellError{table: t, column: c.Name, finding: finding, better: better, accepting: object{c.Name: definition}}
 }
 
 // loses says what a field would do to a value that it cannot hold, and which definition would hold that. Both are empty for any other value.
@@ -106,17 +138,24 @@ func (w *writer) checkStoredCells(ctx context.Context, filled tables.Definitions
 		if w.cellsChecked || len(t.ChangedSince(filled)) == len(t.Columns) {
 			continue
 		}
+		var refusal error
+		var firstKey []byte
 		err := w.eachStored(ctx, t, func(c client.Change) error {
 			row, _ := t.Row(nil, c.Key, c.Value, false) // A misfit is null, and has been refused.
 			for i, column := range t.Columns {
 				if err := w.encoder.mappings[t.Name].checkCell(t, column, row[i]); err != nil && filled[t.Name+"."+column.Name] != "" {
-					return sink.Fatal(fmt.Errorf("an earlier release has written the key %q to the index %s%s, but %w", c.Key, t.Index, StorageSuffix, err))
+					if refusal == nil {
+						firstKey = c.Key
+					}
+					refusal = addReason(refusal, err)
 				}
 			}
 			return nil
 		})
 		if err != nil {
 			return err
+		} else if refusal != nil {
+			return sink.Fatal(fmt.Errorf("an earlier release has written the key %q to the index %s%s, but %w", firstKey, t.Index, StorageSuffix, refusal))
 		}
 	}
 	w.cellsChecked = true

@@ -62,8 +62,8 @@ func (e *encoder) setRow(t *tables.Table, c client.Change) (misfit error) {
 	e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
 	for i, column := range t.Columns {
 		if err := e.mappings[t.Name].checkCell(t, column, e.row[i]); err != nil {
-			if e.row[i].Null = true; misfit == nil && !c.Delete {
-				misfit = err
+			if e.row[i].Null = true; !c.Delete {
+				misfit = addReason(misfit, err)
 			}
 		}
 	}
