@@ -22,6 +22,8 @@ func TestOpenSearchAsUsersSetItUp(t *testing.T) {
 	for title, story := range map[string]func(*testing.T, openSearchSystem, *lab){
 		"EveryKindOfTemplateMapsAColumn":             templatesOfColumns,
 		"TemplateThatCannotBeObeyedIsRefused":        unsuitableTemplates,
+		"FormatThatWouldSkipEveryTimeIsRefused":      formatsOfTimes,
+		"AliasesStayWithRowsThatAreDeadLetters":      replacingWithLetters,
 		"CellThatItsFieldCannotHoldIsRefused":        inexactCells,
 		"RefusedCellHasTwoWaysForward":               inexactCellsAdvice,
 		"OneRequestAcceptsEveryRefusedColumn":        severalInexactColumns,
@@ -80,6 +82,25 @@ func unsuitableTemplates(t *testing.T, o openSearchSystem, _ *lab) {
 		must(t, takeOver(t, d, "only").apply(10, put(10, "a", `{"kg":10}`)))
 		o.expectCounts(t, name, map[string]int{"kg:>9": 1})
 	}
+}
+
+func formatsOfTimes(t *testing.T, o openSearchSystem, _ *lab) {
+	const ofField = `"mappings":{"properties":{"at":{"type":"date","format":%q,"ignore_malformed":true}}}`
+	const ofIndex = `"settings":{"index.mapping.ignore_malformed":true},"mappings":{"properties":{"at":{"type":"date","format":%q}}}`
+	for name, template := range map[string]string{"skipping_field": ofField, "skipping_index": ofIndex} {
+		d := o.table(t, o.URL, name+`: {prefix: "", columns: {at: timestamp}}`)
+		o.putTemplate(t, name, fmt.Sprintf(template, "yyyy-MM-dd HH:mm:ss"))
+		refusesToOpen(t, d, "add ||strict_date_optional_time to the format")
+		o.putTemplate(t, name, fmt.Sprintf(template, "yyyy-MM-dd HH:mm:ss||strict_date_optional_time"))
+		o.drop(t, name)
+		must(t, takeOver(t, d, "only").apply(10, put(10, "a", `{"at":"2027-01-01T04:00:00.001Z"}`)))
+		o.expectCounts(t, name, map[string]int{`at:["2027-01-01 04:00:00" TO *]`: 1})
+	}
+
+	// A field that refuses what it cannot read may have any format.
+	o.putTemplate(t, "own_format", `"settings":{"index.mapping.ignore_malformed":true},"mappings":{"properties":{"day":{"type":"date","format":"yyyy-MM-dd","ignore_malformed":false}}}`)
+	must(t, takeOver(t, o.table(t, o.URL, `own_format: {prefix: "", columns: {day: date}}`), "only").apply(10, put(10, "a", `{"day":"2027-01-01"}`)))
+	o.expectCounts(t, "own_format", map[string]int{"day:2027-01-01": 1})
 }
 
 func inexactCells(t *testing.T, o openSearchSystem, _ *lab) {
@@ -196,6 +217,7 @@ func severalInexactColumns(t *testing.T, o openSearchSystem, l *lab) {
 	must(t, o.call("PUT", "/lettered-storage/_mapping", request, nil))
 	run("lettered").expectExit(t, 0, "")
 	sameLines(t, o.deadLetters(t, "lettered", "lettered"))
+	o.expectCounts(t, "lettered", map[string]int{"note.keyword:x": 0}) // The request has not taken the keyword away.
 	o.expectCounts(t, "lettered", map[string]int{"_exists_:at AND _exists_:note AND _exists_:sum": 1})
 
 	// Rows that were stored without the check stop the sink once, although each has another such column.
@@ -297,6 +319,25 @@ func replacingAnIndex(t *testing.T, o openSearchSystem, l *lab) {
 	run("moved_v3", l.now(t), "--replace", "moved").expectExit(t, 1, "--replace must name moved_v2")
 	run("moved_v3", l.now(t), "--replace", "moved_v2").expectExit(t, 0, "")
 	o.expectAliasOf(t, "moved_v3", "moved", "moved_own", "moved_v2")
+}
+
+func replacingWithLetters(t *testing.T, o openSearchSystem, l *lab) {
+	run := func(index, columns string, flags ...string) *process {
+		return l.searchUntil(t, o, fmt.Sprintf(`held: {prefix: held/, index: %s, columns: {%s}}`, index, columns), l.now(t), append(flags, "--name", index, "--dead-letter")...)
+	}
+	const finer = `{"at":"2027-01-01T04:00:00.0009Z"}`
+	must(t, l.commit(t.Context(), map[string]string{"held/1": finer, "held/2": finer, "held/3": `{}`, "held/misfit": `{"n":"many"}`}))
+	run("held", "n: bigint").expectExit(t, 0, "")
+	next := func() *process { return run("held_v2", "n: bigint, at: timestamp", "--replace", "held") }
+	next().expectExit(t, 0, "searches stay with the old index")
+	o.expectAliasOf(t, "held", "held")
+	o.expectCounts(t, "held", map[string]int{"*:*": 3})
+
+	// One row is given up, and the other cured. The misfit was in neither index.
+	must(t, o.call("DELETE", "/held-storage/_doc/held%2F1", nil, nil), l.commit(t.Context(), map[string]string{"held/2": `{}`}))
+	next().expectExit(t, 0, "searches now use the new index")
+	o.expectAliasOf(t, "held_v2", "held")
+	o.expectCounts(t, "held", map[string]int{"*:*": 2})
 }
 
 func mistakenReplacements(t *testing.T, o openSearchSystem, l *lab) {

@@ -16,6 +16,9 @@ The request that created an index mapped every column, and a request's mapping w
 
 The old request had a second job: OpenSearch refused it if a column had changed its type. A table of the types that suit each kind of column now does that, and needs no record of who mapped a field.
 
+Obeying templates opened one gap. A `format` such as `yyyy-MM-dd HH:mm:ss` cannot read the sink's times, and with `ignore_malformed` on the field or the index, OpenSearch left the column out of every row without an error. The sink refuses that pair.
+Refusing every format of the user's would be simpler, but some do read the sink's spelling, and without `ignore_malformed` OpenSearch refuses the row itself.
+
 **Cost.** A template that sorts or filters by a column must now map it.
 
 ## An alias without the filter showed deleted rows
@@ -32,6 +35,7 @@ An alias that is made by hand without the filter is wrong for up to that second,
 
 `--replace` names the old index, and not an alias. A flag that named the alias would have two sinks take it from each other, and would take an alias of several tables from the others.
 "Caught up" means that the old index has no document above the new one's lowest checkpoint. That needs no clock, and no search goes back in time. On a busy table it is true only once the old sink has stopped.
+A checkpoint also passes dead letters, so with `--dead-letter` the aliases at first moved to an index with 2 of 3 rows. They now stay while a letter's key has a row in the old index. Waiting for all letters would never end at a value that both indexes refuse.
 
 ## Times, texts and decimals
 

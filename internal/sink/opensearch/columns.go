@@ -99,7 +99,12 @@ func (d *Destination) mapFields(ctx context.Context, t *tables.Table, waiting []
 				fields[c.Name] = definition
 			}
 		}
+		skips, err := d.skipsTimes(ctx, t, f)
 		switch {
+		case err != nil:
+			return err
+		case skips:
+			return refuse(c.Name, fmt.Sprintf("with the format %q and ignore_malformed, so searches could miss every row; add ||strict_%s to the format, or set ignore_malformed to false", f.Format, isoFormat))
 		case f.suits(c.Type):
 		case c.Type.Kind == tables.JSONKind:
 			return refuse(c.Name, "as "+f.typeName()+", but a json column is not indexed, so map that field under value instead")
@@ -117,6 +122,23 @@ func (d *Destination) mapFields(ctx context.Context, t *tables.Table, waiting []
 		return refuse("a new column", fmt.Sprintf("in a way that OpenSearch refuses (%v)", err))
 	}
 	return err
+}
+
+// isoFormat reads each time and date as the sink writes it.
+const isoFormat = "date_optional_time"
+
+// skipsTimes reports whether a field may be unable to read the sink's times, and would then pass over them without an error.
+func (d *Destination) skipsTimes(ctx context.Context, t *tables.Table, f field) (bool, error) {
+	if !slices.Contains(timeTypes, f.Type) || f.Format == "" || strings.Contains(f.Format, isoFormat) {
+		return false, nil
+	}
+	if f.IgnoreMalformed != nil {
+		return *f.IgnoreMalformed, nil
+	}
+	const setting = "index.mapping.ignore_malformed"
+	var indexes map[string]struct{ Settings map[string]string }
+	err := d.call(ctx, http.MethodGet, storage(t)+"/_settings/"+setting+"?flat_settings=true", nil, &indexes)
+	return indexes[t.Index+StorageSuffix].Settings[setting] == "true", err
 }
 
 func (f field) typeName() string {

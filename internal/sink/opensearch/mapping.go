@@ -51,6 +51,9 @@ type field struct {
 	Fields      map[string]field
 	IgnoreAbove *int    `json:"ignore_above"`
 	Scaling     float64 `json:"scaling_factor"`
+
+	Format          string
+	IgnoreMalformed *bool `json:"ignore_malformed"`
 }
 
 func (f field) isObject() bool { return f.Type == "" || f.Type == "object" || f.Type == "nested" }

@@ -109,6 +109,14 @@ func (w *writer) replace(ctx context.Context, t, old *tables.Table) error {
 	} else if err != nil {
 		return err
 	}
+	if lost, err := w.d.lettersWithRows(ctx, t, old, all); err != nil || len(lost) > 0 {
+		if err == nil && !slices.Contains(w.heldBack, t) {
+			w.heldBack = append(w.heldBack, t)
+			slog.Warn("searches stay with the old index, since it has rows that are dead letters in the new one; cure those and start the sink again, or delete their documents from the old index",
+				"old", old.Index+StorageSuffix, "rows", len(lost), "first", lost[0])
+		}
+		return err
+	}
 	aliases, gates, err := w.d.readFamily(ctx, old)
 	if err != nil {
 		return err
@@ -140,4 +148,26 @@ func (w *writer) replace(ctx context.Context, t, old *tables.Table) error {
 		slog.Info("searches now use the new index, so stop the old one's sink and delete it", "old", oldIndex, "new", index)
 	}
 	return err
+}
+
+// lettersWithRows returns the ids of the rows in an old index whose keys are dead letters of a table.
+func (d *Destination) lettersWithRows(ctx context.Context, t, old *tables.Table, all []progressRecord) (rows []string, _ error) {
+	var ids []string
+	for _, p := range all {
+		for _, letter := range p.Letters {
+			if letter.Table == t.Name && len(letter.Key) > 0 {
+				ids = append(ids, string(DocumentID([]byte(letter.Key))))
+			}
+		}
+	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	_, err := d.fetch(ctx, old, ids, "&_source_includes=deleted", func(id string, doc document) error {
+		if !doc.Deleted {
+			rows = append(rows, id)
+		}
+		return nil
+	})
+	return rows, err
 }

@@ -86,6 +86,7 @@ type writer struct {
 	shown        []*tables.Table             // Those that are known to have their readers' alias.
 	ungated      []*tables.Table             // Those that are known to have no gate for which this partition must answer.
 	replaced     []*tables.Table             // Those that are known to have the aliases of the index that they replace.
+	heldBack     []*tables.Table             // Those whose dead letters have been reported to keep them from replacing it.
 	// unmarked says that changes have been sent since the markers were written.
 	unmarked bool
 	// readsBack says for each table whether Open found that its index mayReroute.
