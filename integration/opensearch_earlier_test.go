@@ -74,11 +74,10 @@ func indexOfTheLastRelease(t *testing.T, o openSearchSystem, _ *lab) {
 	o.expectCounts(t, name, map[string]int{"*:*": 2, "Reno": 1, `origin.keyword:"Los Banos"`: 1, "at:>2027-01-01": 1})
 	o.expectUntyped(t, name, "value.pallets")
 
-	const issue = "An OpenSearch index that an earlier release created keeps that release's mapping"
-	o.excuseCount(t, issue, name, `{"term":{"origin":"Reno"}}`, 1, 0)
+	o.excuseCount(t, earlierMapping, name, `{"term":{"origin":"Reno"}}`, 1, 0)
 	must(t, h.apply(30, put(30, name+"/4", `{"a":1,"a":"`+strings.Repeat("x", 11_000)+`"}`))) // A name that is there twice makes it value_text.
 	o.expectCounts(t, name, map[string]int{"_exists_:value_text": 1})
-	o.excuseCount(t, issue, name, `{"prefix":{"value_text.keyword":"{"}}`, 1, 0)
+	o.excuseCount(t, earlierMapping, name, `{"prefix":{"value_text.keyword":"{"}}`, 1, 0)
 
 	// The rows are not read again.
 	must(t, o.call("PUT", "/"+name+"-storage/_mapping", []byte(`{"properties":{"at":{"type":"date"}}}`), nil))

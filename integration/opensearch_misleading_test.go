@@ -25,7 +25,10 @@ func (o openSearchSystem) excuseCount(t *testing.T, issue, target, query string,
 	}
 }
 
-const pastTheAliases = "An OpenSearch search that bypasses the sink's aliases can find deleted keys, or only some rows"
+const (
+	pastTheAliases = "An OpenSearch search that bypasses the sink's aliases can find deleted keys, or only some rows"
+	earlierMapping = "An OpenSearch index that an earlier release created keeps that release's mapping"
+)
 
 func searchesPastTheAliases(t *testing.T, o openSearchSystem) {
 	h := takeOver(t, o.destination(t, "bypassed"), "only")
