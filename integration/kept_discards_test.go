@@ -106,6 +106,31 @@ func TestADiscardIsInTheClusterBeforeItIsCommitted(test *testing.T) {
 	t.expectAnswer("100", stateTotal, end)
 }
 
+// A log may stay stopped for longer than the stores keep the history for an audit. This one has no consumer, and can still be deleted.
+func TestPeriodsAreAuditedWhileACloseWaitsForABackupLog(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "waiting")
+	t.begin()
+	_, err := t.lab.feed.SaveSinkRecords(t.Context(), "stopped", nil)
+	must(t, err)
+	first := t.spoil()
+	t.endPeriod()
+	last := t.endPeriod()
+	s := t.start("--discard", t.invoice(1))
+	eventually(t, "the sink waits, and has audited the later periods", func() error {
+		if !strings.Contains(s.output(), "the backup log stopped has yet to save") || t.answer(`SELECT count(*) FROM @_audits WHERE period_start >= $1`, last) == "0" {
+			return errors.New(s.output())
+		}
+		return nil
+	})
+	t.expectAnswer("0", `SELECT count(*) FROM @_closed_periods WHERE period_end >= $1`, first)
+	must(t, t.lab.feed.DeleteConsumer(t.Context(), "stopped"))
+	s.kill()
+	t.sync(0, "")
+	t.expectAnswer("100", stateTotal, first)
+	t.expectAnswer("100", stateTotal, last)
+}
+
 func TestADatabaseThatHasCountedWhatItsCopyDiscardedIsRefused(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "forked")
@@ -250,6 +275,30 @@ func TestNoVersionIsDiscardedUntilTheUpgradeIsFinalized(test *testing.T) {
 	})
 	t.widen()
 	restored.sync(0, "discarding")
+	restored.expectAnswer("100", stateTotal, end)
+}
+
+// The report stands for an earlier release's discard in a database that has since been set back.
+func TestARepeatedDiscardStaysOnTheCommandLineUntilTheUpgradeIsFinalized(test *testing.T) {
+	test.Parallel()
+	previous := clustertest.PreviousBinary(test)
+	l := startLabOf(test, cluster.Config{Captures: 1, Customize: func(n *cluster.Node) { n.Binary = previous }})
+	t := newLedger(test, l, startPostgres(test), "repeating")
+	t.begin()
+	restored := t.dumpInto("restored")
+	end := t.spoil()
+	t.widen()
+	t.sync(0, "")
+	by := l.now(t)
+	must(t, l.feed.ReportSink(t.Context(), client.SinkReport{
+		Name: t.sink, State: client.SinkStarting, Destination: t.answer(`SELECT progress->>'destination' FROM @_progress`), Discarded: &by,
+	}))
+	order := "--discard=" + t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_invoices_changes WHERE amount = 9999.505`)
+	restored.sync(1, "--discards-repeated")
+	restored.start(order, "--discards-repeated", by.String(), "--until", "0").expectExit(t, 0, "")
+	restored.sync(1, "has yet to pass")
+	restored.sync(0, "discarding", order)
+	restored.sync(0, "")
 	restored.expectAnswer("100", stateTotal, end)
 }
 

@@ -44,7 +44,7 @@ The operator's model, [`TestModel`](sink-model.md), no longer knows how to repea
 ## What it costs
 
 - One write in control for each connection of a ledger, and for each commit that discards. One read for each segment of the log, and one for each close after a discard.
-- A stopped log stops billing after a discard, until it is started or retired.
+- A stopped log stops billing after a discard, until it is started or retired. At first the wait stopped the audits too. With `--max-hold 12s` and a wait of 40 seconds, their hold lapsed and 16 periods of two seconds could never close. The audits now go on, as they do beside a dead letter.
 - A sink can discard about 5,000 versions before it needs `--forget-discards`. There was no limit.
 - `--discards-omitted`, the upkeep of the count and the digest, the second commit for the log's lines and a process's memory of its discards are gone. `--forget-discards` is new.
 
@@ -52,3 +52,4 @@ The operator's model, [`TestModel`](sink-model.md), no longer knows how to repea
 
 A location cannot show that its log was retired, or that it is a copy which lacks the last segments. A cluster that is restored from one takes its orders for complete, unless a later backup there shows otherwise.
 A bill changes only if the database is set back too, to before a discard that came after that end, of a version from before it.
+The only rule that would refuse it is to ask after every restore, which is the fault that this design removes. `TestALocationThatLacksADiscardChangesNoBill` shows the wrong bill.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A billing has a ledger, and a backup of its database from before a version that fits only a wider column.
@@ -127,6 +128,27 @@ func TestAClusterThatMayLackADiscardAsksForIt(t *testing.T) {
 	refused.fails(1, "--discards-repeated")
 	version := "invoice/1@" + loggedDiscard.FindStringSubmatch(discarding.stderr())[1]
 	b.run(r, "dump", accept, "--discard", version, "--discards-repeated", lastDiscard.FindStringSubmatch(refused.stderr())[1]).succeeds()
+	b.wantCount("dump", "invoices_changes WHERE amount = 9999", 0)
+}
+
+// The log is retired before the discard, and no later backup shows that. An early copy of a location has the same files.
+func TestALocationThatLacksADiscardChangesNoBill(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A closed bill can change if the cluster is restored from a location that its log had left", "has 1 of invoices_changes WHERE amount = 9999") {
+		return
+	}
+	s, dir := start(t, cluster.Config{}), t.TempDir()
+	backup := s.begin("backup", "--to", dir, "--json").succeeds().TS
+	b := startBilling(s, t)
+	s.logUpToNow("log", dir, "--from", backup.String()).succeeds()
+	s.begin("consumer", "delete", "log").succeeds()
+	b.run(s, "live", "--discard", "invoice/1").succeeds()
+	s.Stop()
+
+	r := start(t, cluster.Config{})
+	accept := "--accept-loss=" + r.begin("restore", "--from", dir, "--json").succeeds().Losses[0].ID
+	b.declare("decimal(8,2)")
+	b.run(r, "dump", accept).succeeds()
 	b.wantCount("dump", "invoices_changes WHERE amount = 9999", 0)
 }
 

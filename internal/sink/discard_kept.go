@@ -255,6 +255,9 @@ func reportDiscarded(ctx context.Context, feed Feed, name string, p Progress) {
 	_ = feed.ReportSink(ctx, question) // The client rides out all but a refusal, and that is for the partition itself to act on.
 }
 
+// ErrUnsaved is why SecureDiscards fails while a backup log lacks a discard.
+var ErrUnsaved = errors.New("has yet to save the last discards")
+
 // SecureDiscards must come before an answer that counts on the discards in a partition's stored progress. It tells the cluster of
 // the last, since the partition may have been killed between its commit and its report. It fails while a backup log lacks any.
 func SecureDiscards(ctx context.Context, feed Feed, cfg Config, partition uint32, p Progress) error {
@@ -265,8 +268,9 @@ func SecureDiscards(ctx context.Context, feed Feed, cfg Config, partition uint32
 	reportDiscarded(ctx, feed, cfg.Consumer(), p)
 	orders, err := feed.SinkOrders(ctx, client.SinkOrdersRequest{As: questionOf(cfg.Consumer(), p), Origin: p.origin(), Brief: true})
 	if len(orders.UnsavedIn) > 0 {
-		return fmt.Errorf("the backup log %s has yet to save the last discards, which a restored cluster would need; this waits for its next commit, so start it if it is stopped, "+
-			"or if nothing will be restored from its location, run `rangefeed consumer delete %s`", strings.Join(orders.UnsavedIn, " and "), orders.UnsavedIn[0])
+		return fmt.Errorf("the backup log %s %w, which a restored cluster would need; this waits for its next commit, so start it if it is stopped, "+
+			"or if another log has replaced it or nothing will be restored from its location, run `rangefeed consumer delete %s`",
+			strings.Join(orders.UnsavedIn, " and "), ErrUnsaved, orders.UnsavedIn[0])
 	} else if errors.Is(err, client.ErrNoSinkOrders) {
 		return ctx.Err()
 	}

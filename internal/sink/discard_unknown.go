@@ -56,7 +56,7 @@ func (d *discards) takeUsersWord(ctx context.Context, w Writer, p Progress, ques
 		}
 		return p, fmt.Errorf("%w, and could bill what was given up, since the cluster does not have all of those discards; nothing has been changed: "+
 			"give --discards-repeated with that timestamp, which is all that it takes if the database has not been set back; if it has, also give --discard KEY@TS for each line "+
-			"since its backup in which the sink's log says \"discarding\", or --discard-row KEY@TS where that says row=true; see \"Restoring\" in docs/sinks/postgres.md", refusal)
+			"since its backup in which the sink's log says \"discarding\", or --discard-row KEY@TS where that says row=true; see docs/sinks/discards.md", refusal)
 	}
 	for _, v := range d.namedAhead(p) {
 		if !slices.Contains(p.Repeating, v.String()) {

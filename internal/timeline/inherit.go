@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,7 +61,8 @@ func (l Lineage) RecoveriesUnknown() (ts timestamp.TS) {
 		ts = max(ts, timestamp.TS(loss.Until))
 	}
 	for _, a := range l.GetAncestors() {
-		ts = max(ts, secondOf(a.NextTimeline).Add(time.Second))
+		// A switchover passes on every loss since the standby's backup. A restore may not, but declares one of its own.
+		ts = max(ts, cmp.Or(timestamp.TS(a.BackupTs), secondOf(a.NextTimeline).Add(time.Second)))
 	}
 	return ts
 }

@@ -73,4 +73,12 @@ func TestAClusterKnowsUpToWhenItMayHaveForgottenALoss(t *testing.T) {
 	if got := (Lineage{}).Descend(&pb.Ancestor{ClusterId: 1, NextTimeline: minute << 32}, 2).RecoveriesUnknown(); got < promoted {
 		t.Errorf("after a switchover at %d it doubts only up to %d", promoted, got)
 	}
+	const backup = 100
+	for lostAt, want := range map[uint64][2]timestamp.TS{backup: {0, backup}, backup + 1: {backup + 1, backup + 1}} {
+		heritage := (Lineage{}).Lose(&pb.Loss{Until: lostAt, OfRanges: true}, 0).Heritage(backup, promoted)
+		l := (Lineage{}).Inherit(heritage).Descend(&pb.Ancestor{ClusterId: 1, NextTimeline: minute << 32, BackupTs: backup}, 2)
+		if got := [2]timestamp.TS{l.Recovered(), l.RecoveriesUnknown()}; got != want {
+			t.Errorf("after a loss at %d and a switchover that has recorded its backup, it knows and doubts up to %v, want %v", lostAt, got, want)
+		}
+	}
 }

@@ -174,6 +174,11 @@ func NoteLog(r *pb.SinkRecords, req *pb.SaveSinkRecordsRequest) error {
 	return nil
 }
 
+// HasLog reports whether ledgers may wait for a log. One that was deleted just before it stopped may have no consumer and no report.
+func HasLog(r *pb.SinkRecords, name string) bool {
+	return slices.ContainsFunc(r.Logs, func(l *pb.SinkRecordLog) bool { return l.Name == name })
+}
+
 // ForgetLog ends the wait for a log whose name is being deleted.
 func ForgetLog(r *pb.SinkRecords, name string) {
 	r.Logs = slices.DeleteFunc(r.Logs, func(l *pb.SinkRecordLog) bool { return l.Name == name })
