@@ -128,6 +128,9 @@ func TestPartitionKeepsNoTransactionOpenWhileTheClusterIsDown(test *testing.T) {
 	for i, s := range sinks {
 		t.lab.waitForAck(t, fmt.Sprint("outage.", i), t.lab.now(t), s)
 	}
+	eventually(t, "the tables are loaded, and have their names", func() error { // A sink acknowledges its start before that.
+		return t.conn.QueryRow(t.Context(), `SELECT FROM outage_progress HAVING count(checkpoint) = 2`).Scan()
+	})
 	gate := t.connect(t)
 	_, err := gate.Exec(t.Context(), `BEGIN; LOCK TABLE outage_invoices`)
 	must(t, err)
