@@ -25,6 +25,7 @@ A name that does not exist fails both a query and a `COPY`, and `pg_dump` finds 
 
 We had turned the rename down because the user's own table has the name already, and its views would follow it and show the part. The answer is to rename the views and partitions too.
 A materialized view is also emptied, so that a dump has no `REFRESH`. What cannot be renamed is refused before anything changes.
+So are a function whose `BEGIN ATOMIC` body follows the table to its new name, and a parent of the table. Renaming those would also take away whatever else they serve, for days.
 
 - **The catalog is the only record.** Each connection looks which of the two names exists. The rename is one transaction, so a kill or a dump at any step leaves a state that the next start understands.
   A load that `c8955f36` began is simply a table that is not loaded and not hidden, and the next start hides it.

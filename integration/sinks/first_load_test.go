@@ -292,3 +292,26 @@ func TestALoadThatAnEarlierReleaseBeganIsHidden(t *testing.T) {
 	h.load(1)
 	h.expectWhole(reader, "loads", "seen")
 }
+
+func TestAFunctionOrAParentThatWouldShowAPartIsRefusedWithAWayForward(t *testing.T) {
+	t.Parallel()
+	h := startHalved(t)
+	reader := h.session(`CREATE TABLE everything (` + ownColumns + `) PARTITION BY LIST (key); CREATE TABLE loads PARTITION OF everything DEFAULT; CREATE VIEW seen AS TABLE loads;
+		CREATE FUNCTION keys() RETURNS SETOF text BEGIN ATOMIC SELECT key FROM loads; END; CREATE FUNCTION total() RETURNS bigint RETURN (SELECT count(*) FROM seen)`)
+	for _, step := range [][2]string{
+		{"detach it from that parent", `ALTER TABLE everything DETACH PARTITION loads`},
+		{"the function keys() would go on reading", `CREATE OR REPLACE FUNCTION keys() RETURNS SETOF text LANGUAGE sql AS 'SELECT key FROM loads'`},
+		{"the function total() would go on reading", `DROP FUNCTION total`},
+	} {
+		h.start(0).exits(1, step[0])
+		h.session(step[1])
+	}
+	h.load(0)
+	if count, err := h.count(reader, "keys()"); err == nil {
+		t.Errorf("the function gives %d of 20 rows", count)
+	}
+	h.load(1)
+	h.session(`ALTER TABLE everything ATTACH PARTITION loads DEFAULT; CREATE FUNCTION later() RETURNS SETOF text BEGIN ATOMIC SELECT key FROM seen; END`)
+	h.load(0)
+	h.expectWhole(reader, "everything", "keys()", "later()")
+}

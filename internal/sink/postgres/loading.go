@@ -132,8 +132,10 @@ func (w *writer) isExposed(t *table) bool { return !t.rows.isHidden() && !w.isLo
 type window struct {
 	Schema, Name string
 	Materialized bool
-	Renamable    bool // By the sink's role.
-	Shared       bool // Whether it also shows another table that is hidden.
+	Renamable    bool    // By the sink's role.
+	Shared       bool    // Whether it also shows another table that is hidden.
+	Parent       *string // One that is no window itself, and so would show these rows among others.
+	Function     *string // One whose body is bound to the relation, whatever its name.
 }
 
 func (v window) name() name { return name{v.Schema, v.Name} }
@@ -149,7 +151,9 @@ func (w *writer) windowsOn(ctx context.Context, t *table) ([]window, error) {
 				UNION SELECT ev_class FROM pg_depend JOIN pg_rewrite r ON r.tableoid = classid AND r.oid = objid
 				WHERE refclassid = 'pg_class'::regclass AND refobjid = id AND ev_type = '1') n (next))
 		SELECT nspname::text, relname::text, relkind = 'm', pg_has_role(relowner, 'USAGE') AND has_schema_privilege(n.oid, 'CREATE') AND has_schema_privilege(n.oid, 'USAGE'),
-		       id <> root AND EXISTS (SELECT FROM shows other WHERE other.id = s.id AND other.root <> s.root)
+		       id <> root AND EXISTS (SELECT FROM shows other WHERE other.id = s.id AND other.root <> s.root),
+		       (SELECT min(inhparent::regclass::text) FROM pg_inherits WHERE inhrelid = id AND (root, inhparent) NOT IN (TABLE shows)),
+		       (SELECT min(objid::regprocedure::text) FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = id)
 		FROM shows s JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE root = $1::text::regclass AND c.relpersistence <> 't' ORDER BY id <> root, id`, t.rows.String(), hiddenPrefix)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[window])
@@ -187,6 +191,10 @@ func (w *writer) planHiding(ctx context.Context, t *table) ([]string, error) {
 			return nil, refuse("%s shows its rows, and the sink's role may not rename that: make the role its owner, with USAGE and CREATE on its schema, or for a view, create it once the table is loaded", n)
 		case len(n.hidden().table) > maxIdentifierBytes:
 			return nil, refuse("%s shows its rows, and must be renamed likewise: give it a name of at most %d bytes", n, maxIdentifierBytes-len(hiddenPrefix))
+		case v.Parent != nil:
+			return nil, refuse("%s would show the rows of %s so far: detach it from that parent, and attach it once it is loaded", *v.Parent, n)
+		case v.Function != nil:
+			return nil, refuse("the function %s would go on reading %s under any name: give it a body in quotes in place of BEGIN ATOMIC or RETURN, or create it once the table is loaded", *v.Function, n)
 		case v.Materialized: // Otherwise a restore would fill it from a part of the table.
 			statements = append(statements, fmt.Sprintf(`REFRESH MATERIALIZED VIEW %s WITH NO DATA`, n))
 		}
