@@ -14,6 +14,7 @@ func TestSpark(t *testing.T) {
 	run("ReadsFewFilesAfterManyCommits", afterManyCommits)
 	run("ReadsEveryTypeThroughUpdatesAndDeletes", everyType)
 	run("SeesAnEditOnceAllPartitionsHaveMadeIt", edits)
+	run("SeesAColumnsFurtherSourceOnceAllPartitionsHaveIt", furtherSource)
 	run("FindsDeadLettersAndNothingThatIsWithheld", lettersAndMasks)
 	run("CannotMakeTheTableDifferFromTheStoreForLong", otherWriter)
 	run("ReadsAnEarlierStateRightlyOrNotAtAll", taggedStates)
@@ -41,6 +42,21 @@ func everyType(t *testing.T, s site) {
 	same(t, s.spark(t, "SELECT max(summary['rangefeed.checkpoint']) FROM types.t.snapshots"), checkpoint)
 	same(t, s.spark(t, "SELECT checkpoint FROM types.types_progress"), checkpoint)
 	same(t, s.ClickHouse(t, "types", "t", "SELECT id, small, wide, due, day FROM t WHERE paid"), "1\t-12.9\t-1234567890123456789012.34\t2027-01-02 03:04:05.000006\t1969-12-31")
+}
+
+func furtherSource(t *testing.T, s site) {
+	const first, second = `g: {prefix: g/, columns: {miles: bigint}}`, `g: {prefix: g/, columns: {miles: bigint from value.distance or value.miles}}`
+	rows := map[string]string{"g/old": `{"miles":1}`}
+	for id := range 40 {
+		rows[fmt.Sprint("g/", id)] = `{"distance":10}`
+	}
+	s.commit(t, rows)
+	s.sink(t, "gained", first, "", "--partition", "0/2")
+	s.sink(t, "gained", first, "", "--partition", "1/2")
+	s.sink(t, "gained", second, "", "--partition", "0/2")
+	same(t, s.spark(t, "SELECT count(miles), sum(miles) FROM gained.g"), "1|1")
+	s.sink(t, "gained", second, "", "--partition", "1/2")
+	same(t, s.spark(t, "SELECT count(miles), sum(miles) FROM gained.g"), "41|401")
 }
 
 func edits(t *testing.T, s site) {
