@@ -107,7 +107,7 @@ func (t *Txn) findCommit(ctx context.Context, key []byte) (Timestamp, error) {
 		return 0, tikverr.ExtractKeyErr(found.Error)
 	}
 	if len(found.Locks) == 0 {
-		told, doubt := firstCommit(courier, key, t.probeFor(key))
+		told, doubt := firstCommit(courier, key, t.probeFor(key), 0)
 		first, _ := onRecord(told, doubt)
 		t.heardOf = max(t.heardOf, first)
 		return told, doubt
@@ -131,7 +131,10 @@ func (t *Txn) probeFor(key []byte) uint64 {
 
 // firstCommit returns the commit that is remembered for a key, or zero. No read shows a commit that only
 // locked its key, but a conflict does. So it sends a prewrite that takes no lock, with a start below all commits.
-func firstCommit(courier *courier, key []byte, start uint64) (Timestamp, error) {
+//
+// Known, unless zero, is the answer to ProbeFirst. An earlier release's store dates a restored commit rightly only for that probe.
+// To the others it gives the backup's time, but the commit can be recognized by its start, which is just below its true time.
+func firstCommit(courier *courier, key []byte, start uint64, known Timestamp) (Timestamp, error) {
 	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
 		return tikvrpc.NewRequest(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
 			StartVersion: start, MinCommitTs: start + 1,
@@ -145,6 +148,9 @@ func firstCommit(courier *courier, key []byte, start uint64) (Timestamp, error) 
 	case len(refusals) == 0 || strings.Contains(refusals[0].Retryable, restartedText): // A store looks for conflicts first.
 		return 0, nil
 	case refusals[0].Conflict.GetConflictCommitTs() != 0:
+		if Timestamp(refusals[0].Conflict.ConflictTs+1) == known {
+			return known, nil
+		}
 		return Timestamp(refusals[0].Conflict.ConflictCommitTs), nil
 	}
 	if forgotten := sequence.ParseForgotten(refusals[0].Abort); forgotten != nil {

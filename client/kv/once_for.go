@@ -89,12 +89,12 @@ func (t *Txn) once(ctx context.Context, key []byte, content string) (Timestamp, 
 // A new use commits anyRequest too. An earlier release may commit the key alone, whether for a new use or for a repeat.
 func (t *Txn) lastUse(ctx context.Context, first Timestamp, key, anyRequest []byte) (Timestamp, error) {
 	courier := t.db.newCourier(ctx)
-	told, doubt := firstCommit(courier, key, sequence.ProbeLast)
+	told, doubt := firstCommit(courier, key, sequence.ProbeLast, first)
 	last, err := onRecord(told, doubt)
 	if err != nil || last == 0 {
 		return 0, err
 	}
-	use, err := onRecord(firstCommit(courier, anyRequest, sequence.ProbeStart))
+	use, err := onRecord(firstCommit(courier, anyRequest, sequence.ProbeStart, first))
 	if err != nil || use == last {
 		return use, err
 	}

@@ -5,6 +5,7 @@ package upgrade
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -120,5 +121,24 @@ func TestAClusterThatWasRestoredWithoutIDsRefusesToGuessOnceItIsUpgraded(t *test
 	s.await("a new request is taken", func() bool { status, _ := s.book("new"); return status == http.StatusOK })
 	if said := s.rangefeed("recover", "ids", "--json"); strings.Contains(said, "lost_until") {
 		t.Errorf("afterwards the command says %s", said)
+	}
+}
+
+// The earlier stores give the true time of a restored id only to the one kind of probe that they know.
+func TestARepeatKeepsItsAnswerWhileARestoredClusterIsUpgraded(t *testing.T) {
+	t.Parallel()
+	old, location := binaryOf(t, "c8955f36"), t.TempDir()
+	original, s := startSite(t, old, cluster.Config{}), startSite(t, old, cluster.Config{})
+	_, first := original.book("old")
+	original.rangefeed("backup", "--to", location)
+	original.Stop()
+	s.rangefeed("restore", "--from", location)
+	s.use(clustertest.Binary(t))
+	for _, n := range slices.Concat(s.Captures, s.Stores) {
+		n.Stop()
+		s.start()
+		if _, again := s.book("old"); again != first {
+			t.Errorf("once %s is upgraded, a request that was told %s is told %s", n.Name, first, again)
+		}
 	}
 }

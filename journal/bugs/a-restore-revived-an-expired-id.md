@@ -27,6 +27,10 @@ Otherwise it returns an ambiguous `ForgottenError`. A restored cluster's backup 
 That refuses some requests which used to get the right answer: a mere repeat by the old library, after a restore, and any key without a record after two restores.
 Each segment of the log could record the horizon, which would show that a first use had not expired. That needs four new fields, helps no log that exists, and serves only writers that mix two libraries, so we did not build it.
 
+**Amid an upgrade.** The stores of `c8955f36` know only the first kind of probe, and date a restored id just above the backup for the other two. A new client took that for a later use, so a repeat got a timestamp at which nothing had committed.
+We saw it on upgrading a restored cluster's capture node first. The client now recognizes the first commit by its start. Until the stores are upgraded, they still answer for the first use of an id that was used twice.
+`TestARepeatKeepsItsAnswerWhileARestoredClusterIsUpgraded` runs the real earlier build.
+
 **Cost.** Two more calls to a store for each repeat, and another for a 422 or a repeated 409. A `Once` without content locks three keys, as `OnceFor` does, where it locked one. So at the default limit, one range takes a batch of 8,192 requests of one write each, and no longer 16,384. A tester of the fix showed that, and the changelog has the step. While ids are lost, some of those become 504.
 
 **Tests.** `TestAnIDThatWasUsedAgainAfterItExpiredStandsForItsLastRequest`, `TestAnIDThatAnEarlierClientRepeatedIsInDoubtOnlyAfterARestore` and `TestOnlyAnInheritedCommitOfAnIDGivesWayToTheNext`.
