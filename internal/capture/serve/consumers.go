@@ -12,7 +12,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
-	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -102,9 +101,6 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 		if err := node.CheckConsumer(ctx, c.Name); err != nil {
 			return err
 		}
-	}
-	if (report.Commit != nil || report.GivenUp != nil || report.Discards != nil || report.LoadBegan != nil) && s.node.Version.Active() < version.Recorded {
-		report.Commit, report.GivenUp, report.Discards, report.LoadBegan = nil, nil, nil, nil
 	}
 	return s.askAbout(ctx, report.Name, func(ctx context.Context) error { return sinkRefusal(s.cfg.Control.ReportSink(ctx, report)) })
 }

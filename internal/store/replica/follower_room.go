@@ -129,7 +129,7 @@ func (st *storage) takes(r *replica, m *peers.Message, e *raftpb.Entry, size int
 	case m.Hint == optionalHint:
 		return false
 	case m.Hint == 0 && st.othersSuffice(r.desc) && hasValues(e):
-		return false // Deletes pass, since such a leader may never offer a snapshot.
+		return false // Such a leader has yet to hear that this store lacks room. Deletes pass, since they free some.
 	}
 	need := engine.Awaited
 	if short := m.Hint != 0 && m.Hint < st.room.space.Reserve/shortBacklogShare; !short && e.GetIndex() <= m.Commit && hasValues(e) {
@@ -166,7 +166,7 @@ func (h *Host) SnapshotNeed(header *pb.SnapshotHeader) (need engine.Need, fitsIn
 		return 0, false, engine.ErrNoRoom
 	case held > 0 && !st.spent() && image.Bytes <= held+st.room.space.For(engine.Optional):
 		return engine.Needed, true, nil
-	case header.Need == pb.SnapshotHeader_NEED_QUORUM, header.Need == pb.SnapshotHeader_NEED_UNSPECIFIED && !st.othersSuffice(image.Range):
+	case header.Need == pb.SnapshotHeader_NEED_QUORUM:
 		return engine.Needed, false, nil
 	case st.spent():
 		return 0, false, engine.ErrNoRoom
