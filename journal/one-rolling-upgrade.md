@@ -28,3 +28,6 @@ In each case a mixed cluster does no worse than that build alone.
 
 **Tests.** `integration/upgrade` builds the four earlier commits. It stops six kinds of cluster and starts them with this build, restores their backups, promotes their standbys,
 and runs `verify` while the real `c8955f36` is swapped with this build in both directions. `internal/lab/released` keeps stopped clusters of three of them.
+
+**Planted bugs.** `copy-keeps-settled`, `dead-voter-counted` and `copy-accepted-unanswered` undo the new rules of `store accept-copy`, which the simulation does not run.
+The test on real processes caught `dead-voter-counted` in only one run of three. In the one miss that we traced, the lost commit was not settled within the test's 25 seconds, so the position was refused for another reason. The first two bugs therefore have unit tests.

@@ -5,7 +5,7 @@ A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 239 was caught:** those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 242 was caught:** the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
 - The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
@@ -160,6 +160,9 @@ or an assertion in the product or in a simulated client.
 | `mark-unchecked` | A position is refused if it claims a higher mark than its timeline ended at | not in 100 | `TestASnapshotTakenDuringAnOutageIsRefusedAfterARestore` | not tried |
 | `stores-keep-timeline` | Control begins a timeline when no replica of a range has lived through | not simulated | `TestCaptureServesNothingOfStoresWhoseDisksWereAllRefused` | not simulated |
 | `log-outlives-range` | In a new timeline, capture serves no keys whose ranges have not answered | not simulated | `TestCaptureServesNothingOfStoresWhoseDisksWereAllRefused` | not simulated |
+| `copy-keeps-settled` | An accepted copy unsettles what rests on writes that control never counted | not simulated | `TestAnAcceptedCopyLeavesSettledOnlyWhatWasCounted` | not simulated |
+| `dead-voter-counted` | Control notes that a range needs a dead voter, whose last writes nobody has counted | not simulated | `TestNoQuorumIsHeardWithoutAVoterThatItsLeaderNeeds` | not simulated |
+| `copy-accepted-unanswered` | A copy is accepted only once each range's third store has answered it | not simulated | `TestACopyIsNotAcceptedBeforeTheThirdStoreHasAnsweredIt` | not simulated |
 | `short-catch-ups-first` | A stream that cannot keep up serves the catch-up that holds the checkpoint | not in 100 | `TestAnOverloadedSubscribersCheckpointKeepsMoving` | not in 400 |
 | `live-crowds-out` | Catch-ups get as much of a full stream as live changes do | not in 100 | `TestAnOverloadedSubscribersCheckpointKeepsMoving` | not in 400 |
 | `live-too-far` | A finished catch-up claims no more than its range is resolved to | 1 (complete) | `TestHundredsOfRangesWithoutAQuorumCostAWatermarkNothingAndHoldNoOtherRange` | 1 (complete) |

@@ -374,9 +374,10 @@ func TestAnIDThatAnEarlierClientRepeatedIsInDoubtOnlyAfterARestore(t *testing.T)
 	if told := p.primary.payOnce("request"); told != first {
 		t.Errorf("a request that committed at %d is now told %d", first, told)
 	}
+	only := p.primary.payOnce("never repeated")
 	p.standby.begin("restore", "--from", p.dir).succeeds()
 	p.standby.wantAmbiguous("request")
-	if p.standby.payOnce("never repeated") == 0 {
-		t.Error("an earlier client's request was applied twice")
+	if told := p.standby.payOnce("never repeated"); told == 0 || told != only {
+		t.Errorf("an earlier client's request that committed at %d is now told %d", only, told)
 	}
 }

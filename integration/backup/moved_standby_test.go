@@ -8,8 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // copyDirectories stops the cluster. The function that it returns has the cluster serve from copies of its directories as they are now.
@@ -89,6 +95,40 @@ func TestAStandbyThatIsSetBackAcrossAnOfflinePromotionDeclaresTheLoss(t *testing
 	s.begin("promote", "--force").succeeds()
 	if losses := s.lossesOfPromotion(); len(losses) != 1 || losses[0].From >= lost || losses[0].Until < lost {
 		t.Fatalf("the losses %v do not cover the commit at %s", losses, lost)
+	}
+}
+
+func TestAMovedStandbyRefusesAnEarlierFollowerAndIsPromotedOfflineOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, cluster.Config{}, t.TempDir())
+	s := p.standby
+	p.documented("sink backup")
+	p.documented("backup").succeeds()
+	follower := p.documented("standby")
+	follower.awaitLine("following the log")
+	follower.kill()
+	s.copyDirectories()()
+	follower = p.documented("standby")
+	p.documented("demote --to").succeeds()
+	moved := s.awaitStatus("its id", func(*client.ClusterStatus) bool { return true })
+	id := fmt.Sprint(moved.ClusterID)
+	follower.kill()
+
+	// The follower of d2c6d7c4 answers a roll call once it has written the record back as it was.
+	conn, err := grpc.NewClient(s.ControlAddrs()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	control := pb.NewBackupsClient(conn)
+	survey, err := control.Survey(t.Context(), &pb.SurveyRequest{})
+	must(t, err)
+	if _, err := control.UpdateStandby(t.Context(), survey.Restore); status.Code(err) != codes.Aborted || !strings.Contains(err.Error(), "directories are copies") {
+		t.Errorf("an earlier release's follower is told %v", err)
+	}
+
+	s.begin("promote", "--force", "--offline", "--not-promoted", "1").fails(1, id)
+	s.begin("promote", "--force", "--offline", "--not-promoted", id).succeeds()
+	if losses := s.lossesOfPromotion(); losses[len(losses)-1].From < moved.Standby.Reached {
+		t.Errorf("the standby had reached %s, and the losses are %v", moved.Standby.Reached, losses)
 	}
 }
 

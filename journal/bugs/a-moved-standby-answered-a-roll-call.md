@@ -12,4 +12,4 @@ Also, `promote --offline` of a standby that had really moved dated its loss back
 
 **Cost.** A moved standby needs the new binary for `standby` and `promote`. A move that a control node of `d2c6d7c4` has accepted leaves no trace, and stands on the operator's word.
 
-**Test.** `TestAStandbyThatIsMovedAmidAnUpgradeAnswersNoRollCall`.
+**Test.** `TestAMovedStandbyRefusesAnEarlierFollowerAndIsPromotedOfflineOnTheOperatorsWord`.

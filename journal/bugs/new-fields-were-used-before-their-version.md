@@ -14,5 +14,4 @@ A cluster that has lost ranges cannot be finalized first, and without its record
 **Cost.** Until the upgrade is finalized, `recover control` asks for `--files-checked`, a full follower cannot have a range split, and data is kept for longer after a loss.
 Control also forgets the stores' receipts when it restarts, as `d2c6d7c4` does.
 
-**Tests.** `TestEachAdditionToTheProtocolSaysWhetherItWaitsForItsClusterVersion`, `TestAStoreWritesItsNewRecordsOnlyOnceTheUpgradeIsFinalized`,
-`TestALeaderSaysHowBadlyItNeedsAFollowerOnlyFromVersion3` and `TestASetBackIsRememberedAtAnyVersionAndShownFromTheThird`.
+**Tests.** `TestEachAdditionToTheProtocolSaysWhetherItWaitsForItsClusterVersion`. The checks of version 3 and their tests [went with version 2](../one-rolling-upgrade.md).

@@ -11,4 +11,4 @@ The old stores do report a copy in their heartbeats, but only until they have ca
 
 **Cost.** A needless loss, if control alone is moved while a half-upgraded cluster is stopped.
 
-**Test.** `TestAMoveThatAnEarlierReleaseCannotVouchForDeclaresALoss`.
+**Since then.** The fix and its test are gone, because nodes of `d2c6d7c4` [can no longer run beside this build](../one-rolling-upgrade.md).

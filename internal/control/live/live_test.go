@@ -51,7 +51,7 @@ func TestOneStoresCounterIsReadWithoutCopyingTheOthers(t *testing.T) {
 }
 
 // quorumHeard has store 1, which leads, and store 2 give their counts and those opinions. Store 3 gives none.
-func quorumHeard(t *testing.T, ofLeader, ofFollower *pb.PeerStats) bool {
+func quorumHeard(t *testing.T, ofLeader, ofFollower *pb.PeerStats) (heard, uncounted bool) {
 	s, began := New(), time.Now()
 	led := &pb.Range{Id: 1, Version: 1, Voters: []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}}
 	for id, report := range map[uint64]*pb.Report{
@@ -66,24 +66,24 @@ func quorumHeard(t *testing.T, ofLeader, ofFollower *pb.PeerStats) bool {
 			t.Fatal(err)
 		}
 	}
-	heard, _ := s.QuorumsHeard()
-	return !heard.Before(began)
+	since, uncounted := s.QuorumsHeard()
+	return !since.Before(began), uncounted
 }
 
 func TestNoQuorumIsHeardWithoutAVoterThatItsLeaderNeeds(t *testing.T) {
 	for name, tc := range map[string]struct {
 		ofLeader, ofFollower *pb.PeerStats
-		heard                bool
+		heard, uncounted     bool
 	}{
 		"nobody needs it":                {heard: true},
 		"the leader needs the other":     {ofLeader: &pb.PeerStats{StoreId: 2, Needed: true}, heard: true},
 		"it is needed for another range": {ofFollower: &pb.PeerStats{StoreId: 3, Needed: true}, heard: true},
 		"it has died":                    {ofLeader: &pb.PeerStats{StoreId: 3, Suspected: true}, heard: true},
-		"it has died beside a full one":  {ofLeader: &pb.PeerStats{StoreId: 3, Suspected: true, Needed: true}, heard: true},
+		"it has died beside a full one":  {ofLeader: &pb.PeerStats{StoreId: 3, Suspected: true, Needed: true}, heard: true, uncounted: true},
 		"the leader needs it":            {ofLeader: &pb.PeerStats{StoreId: 3, Needed: true}},
 	} {
-		if heard := quorumHeard(t, tc.ofLeader, tc.ofFollower); heard != tc.heard {
-			t.Errorf("%s, and a quorum counts as heard: %t", name, heard)
+		if heard, uncounted := quorumHeard(t, tc.ofLeader, tc.ofFollower); heard != tc.heard || uncounted != tc.uncounted {
+			t.Errorf("%s, and a quorum counts as heard: %t, with uncounted writes: %t", name, heard, uncounted)
 		}
 	}
 }

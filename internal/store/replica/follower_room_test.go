@@ -94,6 +94,25 @@ func TestAFollowerWithoutRoomTakesASnapshotWheneverItsRangeHasShrunk(t *testing.
 	}
 }
 
+// A leader gives no hint until it has heard that its follower lacks room.
+func TestASpentFollowerTakesOnlyTheDeletesOfALeaderThatGivesNoHint(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.lead("k", 1)
+	c.put("k")
+	c.run(time.Second)
+	c.links[[2]uint64{2, 1}].held = true
+	follower := c.nodes[2]
+	follower.leave(engine.Spent, 220_000)
+	c.delete("k")
+	c.run(50 * time.Millisecond)
+	deleted := c.nodes[1].replica("k").log.End()
+	c.put("k")
+	if c.run(50 * time.Millisecond); follower.replica("k").log.End() != deleted {
+		t.Errorf("its log ends at %v, and the delete at %v", follower.replica("k").log.End(), deleted)
+	}
+}
+
 func TestAFollowerTakesNoPartOfABacklogThatItCannotFinish(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)
