@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestRenamedFields(t *testing.T) {
@@ -107,6 +109,24 @@ func sparseColumnKeepsValues(t billingTrial) {
 	t.expectBilledSince(before, "299")
 	t.write(5, `{"amount":5}`)
 	t.sync(1, "does not fit column sparse_invoices.carrier")
+}
+
+func TestANewKeyWithARenamedFieldIsNotLeftOutOfTheBillOfAColumnWithNulls(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A PostgreSQL bill can leave out a new key whose field was renamed", "the period has closed with a bill of 0") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "drafts")
+	t.write(1, invoiceOf("1"), 2, `{"carrier":"acme"}`)
+	before := t.closeOne()
+	t.write(3, `{"carrier":"acme","total":300}`)
+	end := t.endPeriod()
+	s := t.start("--until", t.lab.now(t).String())
+	<-s.exited
+	if !t.lastClosed().Before(end) {
+		t.Fatalf("the period has closed with a bill of %s, and lacks the invoice of 300", t.billedSince(before))
+	}
+	s.expectExit(t, 1, "if the field has been renamed")
 }
 
 func renamedIntoLetters(t billingTrial) {

@@ -18,6 +18,7 @@ The rules cost nothing until a change has a null in such a column. Then they cos
 
 **What is left.** In a column that has nulls, a new key with the renamed field passes for one without it. Only `tables check` can see that, by a field that no column reads and that only the rows with nulls have.
 A sink could use the same sign, but it is a guess, and would stop billing at any new field of a draft.
+Refusing every null in such a column would only make its owner write `null`, after which the rename passes all the same. So this is a known issue, with a marked test.
 
 ## Two sources
 
