@@ -30,7 +30,7 @@ const costsFile = "internal/lab/schedule/costs.txt"
 
 var (
 	suiteNames = flag.String("suites", unit.name, "which of unit, integration and race to run")
-	pattern    = flag.String("run", "", "run only the tests whose names match")
+	pattern    = flag.String("run", "", "run only the tests whose names match; a slash begins a pattern of subtests, as in go test")
 	quick      = flag.Bool("quick", false, "run only the tests that take under two seconds")
 	count      = flag.Int("count", 1, "run each test this many times, side by side")
 	record     = flag.Bool("record", false, "write what each test has taken to "+costsFile)
@@ -48,7 +48,12 @@ func main() {
 }
 
 func schedule(ctx context.Context) (err error) {
-	wanted, err := regexp.Compile(*pattern)
+	top, subtests, _ := strings.Cut(*pattern, "/")
+	wanted, err := regexp.Compile(top)
+	if err != nil {
+		return err
+	}
+	wantedBelow, err := regexp.Compile(subtests)
 	if err != nil {
 		return err
 	}
@@ -81,7 +86,10 @@ func schedule(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	tests = slices.DeleteFunc(tests, func(t test) bool { return !wanted.MatchString(t.name) || *quick && costs.of(t) != brief })
+	tests = slices.DeleteFunc(tests, func(t test) bool {
+		name, subtest, _ := strings.Cut(t.name, "/")
+		return !wanted.MatchString(name) || subtest != "" && !wantedBelow.MatchString(subtest) || *quick && costs.of(t) != brief
+	})
 	if len(tests) == 0 {
 		return errors.New("no test matches")
 	}
@@ -92,7 +100,7 @@ func schedule(ctx context.Context) (err error) {
 
 	tests = slices.Repeat(tests, *count)
 	report := newReport(os.Stdout, tests)
-	r := runner{scratch: scratch, env: []string{built, seeds}}
+	r := runner{scratch: scratch, subtests: subtests, env: []string{built, seeds}}
 	runQueue(ctx, tests, costs, allowed, func(t test, cores []int) { report.add(r.run(ctx, t, cores)) })
 	if ctx.Err() != nil {
 		return errors.New("interrupted")

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -29,8 +30,9 @@ type result struct {
 }
 
 type runner struct {
-	scratch scratch
-	env     []string
+	scratch  scratch
+	env      []string
+	subtests string // A pattern, or empty for all.
 }
 
 func (r runner) run(ctx context.Context, t test, allowed []int) result {
@@ -44,8 +46,12 @@ func (r runner) run(ctx context.Context, t test, allowed []int) result {
 	}
 	defer os.RemoveAll(tmp)
 
+	selected := exactly(t.name)
+	if r.subtests != "" && !strings.Contains(t.name, "/") {
+		selected += "/" + r.subtests
+	}
 	var output bytes.Buffer
-	cmd := exec.CommandContext(ctx, t.binary, append([]string{"-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=" + exactly(t.name)}, t.args...)...)
+	cmd := exec.CommandContext(ctx, t.binary, append([]string{"-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=" + selected}, t.args...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = t.dir, &output, &output, time.Minute
 	cmd.Env = slices.Concat(cmd.Environ(), r.env, []string{"TMPDIR=" + tmp})
 	if t.threads > 0 {
