@@ -45,10 +45,10 @@ func everyType(t *testing.T, s site) {
 }
 
 func furtherSource(t *testing.T, s site) {
-	const first, second = `g: {prefix: g/, columns: {miles: bigint}}`, `g: {prefix: g/, columns: {miles: bigint from value.distance or value.miles}}`
-	rows := map[string]string{"g/old": `{"miles":1}`}
+	const first, second = `g: {prefix: further/, columns: {miles: bigint}}`, `g: {prefix: further/, columns: {miles: bigint from value.distance or value.miles}}`
+	rows := map[string]string{"further/old": `{"miles":1}`}
 	for id := range 40 {
-		rows[fmt.Sprint("g/", id)] = `{"distance":10}`
+		rows[fmt.Sprint("further/", id)] = `{"distance":10}`
 	}
 	s.commit(t, rows)
 	s.sink(t, "gained", first, "", "--partition", "0/2")
