@@ -33,6 +33,9 @@ func TestOpenSearchAsUsersSetItUp(t *testing.T) {
 		"MistakenReplacementIsRefused":               mistakenReplacements,
 		"IndexWithGuessedTypesIsLoadedIntoANewOne":   guessedIndexes,
 		"IndexOfTheLastReleaseIsCheckedOnceAndWorks": indexOfTheLastRelease,
+		"IndexThatOverrodeItsTemplateIsRefused":      overriddenTemplates,
+		"RowsOfTheLastReleaseMeetEveryCheck":         rowsOfTheLastRelease,
+		"TimeThatAFieldOfValueWouldRoundIsRefused":   finerTimesInValues,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o, l) }) // One at a time, since OpenSearch has one queue for all changes of mappings.
 	}
@@ -144,6 +147,36 @@ func inexactCells(t *testing.T, o openSearchSystem, _ *lab) {
 	}
 }
 
+func finerTimesInValues(t *testing.T, o openSearchSystem, _ *lab) {
+	const finer, whole = `"2027-01-01T04:00:00.0009Z"`, `"2027-01-01T04:00:00.001000Z"`
+	declared := func(field string) string {
+		return `"properties":{"value":{"properties":{"in":{"type":"nested","properties":{"at":` + field + `}}}}}`
+	}
+	ruled := func(rule string) string {
+		return `"properties":{"value":{"type":"object","dynamic":true}},"dynamic_templates":[{"a":` + rule + `}]`
+	}
+	for i, c := range []struct{ mappings, held, refused string }{
+		{declared(`{"type":"date"}`), whole, finer},
+		{declared(`{"type":"date"}`), `1798848000001`, `1798848000000.5`},
+		{declared(`{"type":"date","format":"epoch_second"}`), `1798848000.001`, `1798848000.0009`},
+		{declared(`{"type":"keyword","fields":{"time":{"type":"date"}}}`), whole, finer},
+		{ruled(`{"match":"at","mapping":{"type":"date"}}`), whole, finer},
+		{ruled(`{"match_mapping_type":"date","mapping":{"type":"{dynamic_type}"}}`), whole, finer},
+	} {
+		name := fmt.Sprint("finer_value", i)
+		o.putTemplate(t, name, `"mappings":{`+c.mappings+`}`)
+		said := refusalOf(t, o.destination(t, name), `{"in":[{"at":`+c.refused+`}]}`, `maps value.in.at as {"type":"date_nanos"}`)
+		must(t, takeOver(t, o.destination(t, name), "first").apply(10, put(10, "b", `{"in":{"at":`+c.held+`},"note":"at 04:00:00.0009"}`)))
+		o.expectCounts(t, name, map[string]int{"*:*": 1})
+		o.sendAdvisedPut(t, said)
+		must(t, takeOver(t, o.destination(t, name), "second").apply(10, put(10, "a", `{"in":[{"at":`+c.refused+`}]}`)))
+		o.expectCounts(t, name, map[string]int{"*:*": 2})
+	}
+	o.declare(t, "finer_value", `"at":{"type":"date_nanos"}`)
+	must(t, takeOver(t, o.destination(t, "finer_value"), "only").apply(10, put(10, "a", `{"at":`+finer+`}`)))
+	o.expectCounts(t, "finer_value", map[string]int{`value.at:{"2027-01-01T04:00:00.000100000Z" TO *}`: 1})
+}
+
 // sendAdvisedPut sends the request that an error gives.
 func (o openSearchSystem) sendAdvisedPut(t *testing.T, said string) {
 	t.Helper()
@@ -198,7 +231,7 @@ func severalInexactColumns(t *testing.T, o openSearchSystem, l *lab) {
 	at, note, sum := `"at":"2027-01-01T04:00:00.0009Z"`, `"note":"`+strings.Repeat("x ", 6000)+`"`, `"sum":12345678901234567.01`
 	must(t, l.commit(t.Context(), map[string]string{"several/1": "{" + at + "," + note + "," + sum + "}"}))
 	refused := run("several")
-	refused.expectExit(t, 1, "the columns at, note, sum all have such values")
+	refused.expectExit(t, 1, "covers the fields at, note, sum")
 	o.sendAdvisedPut(t, refused.output())
 	run("several").expectExit(t, 0, "")
 	o.expectCounts(t, "several", map[string]int{"_exists_:at AND _exists_:note AND _exists_:sum": 1})

@@ -79,6 +79,9 @@ func everyShape(t *testing.T, o openSearchSystem) {
 		"{" + strings.Join(manyFields, ",") + "}", times(`{"a":`, 50) + "1" + times("}", 50), times("9", 1000), `{"` + times("n", 50_000) + `":1}`,
 	}
 	others := []string{`{"` + times("a.", 5000) + `b":1}`, `{"a":1,"a":2}`, `{"a":1,"\u0061":2}`, times("[", 2000) + times("]", 2000), times("9", 1001), `{"` + times("n", 50_001) + `":1}`}
+	for _, index := range []string{"shapes_any", "shapes_json", "shapes_whole"} {
+		o.putTemplate(t, index, `"mappings":{"properties":{`+anyNames+`}}`)
+	}
 	for index, description := range map[string]string{"shapes_any": `value: any`, "shapes_json": `columns: {x: json}`} {
 		h, want := takeOver(t, o.table(t, o.URL, index+`: {prefix: "", `+description+`}`), "only"), map[string]string{}
 		var changes []client.Change

@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -121,9 +121,12 @@ func manyNames(count int) string {
 	return "{" + strings.Join(fields, ",") + "}"
 }
 
+// anyNames is the field of a template by which an index takes names that its mapping has no room for.
+const anyNames = `"@words":{"type":"text","meta":{"rangefeed":"inexact"}}`
+
 func crowdedGuards(t *testing.T, o openSearchSystem) {
 	for name, limit := range map[string]string{"crowded": `"index.mapping.total_fields.limit":60`, "shallow": `"index.mapping.depth.limit":3`} {
-		o.putTemplate(t, name, `"settings":{`+limit+`},"mappings":{"properties":{"value":{"properties":{"to":{"properties":{"zip":{"type":"text"}}}}}}}`)
+		o.putTemplate(t, name, `"settings":{`+limit+`},"mappings":{"properties":{`+anyNames+`,"value":{"properties":{"to":{"properties":{"zip":{"type":"text"}}}}}}}`)
 		h := takeOver(t, o.destination(t, name), "only")
 		must(t, h.apply(10, put(10, "a", manyNames(100))), h.apply(20, put(20, "b", `{"to":{"city":"Fresno"}}`)))
 		o.expectFailures(t, name, append(existenceOf("value.f99", "value.to"), searchesOf("value.*", "value.to.*")...)...)
@@ -140,20 +143,62 @@ func aThousandNames(t *testing.T, o openSearchSystem) {
 		o.expectCounts(t, name, map[string]int{"Fresno": 1})
 		must(t, o.call("POST", "/"+name+"/_search", []byte(`{"query":{"multi_match":{"query":"Fresno","fields":["*"]}},"fields":["*"]}`), nil))
 	}
+	o.putTemplate(t, "by_id", `"mappings":{"properties":{`+anyNames+`}}`)
 	h := takeOver(t, o.destination(t, "by_id"), "only")
 	must(t, h.apply(10, put(10, "a", `{"seen":`+manyNames(3000)+`}`)), h.apply(20, put(20, "b", `{"to":{"city":"Fresno"}}`)))
 	o.expectFailures(t, "by_id", searchesOf("value.to.c*")...)
 }
 
+// refusalOf returns why a new connection refuses a row.
+func refusalOf(t *testing.T, d sink.Destination, value, saying string) string {
+	t.Helper()
+	h := takeOver(t, d, "refused")
+	defer h.Close()
+	err := h.apply(10, put(10, "a", value))
+	if _, refused := errors.AsType[*sink.RefusedError](err); !refused || !strings.Contains(err.Error(), saying) {
+		t.Fatalf("%.60s gives %v, want a refusal that says %q", value, err, saying)
+	}
+	return err.Error()
+}
+
 func narrowPatterns(t *testing.T, o openSearchSystem) {
+	const saying = "raise the index's index.mapping.total_fields.limit"
+	said := refusalOf(t, o.destination(t, "many"), manyNames(3000), saying)
+	o.expectCounts(t, "many", map[string]int{"*:*": 0})
+
+	// Once the user has accepted it, only a narrow pattern in "fields" passes over a name.
+	o.sendAdvisedPut(t, said)
 	must(t, takeOver(t, o.destination(t, "many"), "only").apply(10, put(10, "a", manyNames(3000))))
 	o.expectFailures(t, "many", append(searchesOf("value.*", "value.f299*", "value.f999*"), existenceOf("value.f2999")...)...)
 	o.expectUntyped(t, "many", "value.f2999")
 	o.expectFailures(t, "many", `{"query_string":{"query":"value.f2999\\*:Fresno"}}`)
-	if o.call("POST", "/many/_count", []byte(`{"query":`+searchesOf("value.f2999*")[0]+`}`), nil) == nil {
-		knownbug.Excuse(t, "In OpenSearch, a narrow pattern of fields can pass over one that the mapping has no room to name", "a search of value.f2999* succeeds")
-	}
 	o.expectCounts(t, "many", map[string]int{"Fresno": 1})
+
+	// With more room, every pattern fails.
+	for name, c := range map[string]struct{ value, columns, pattern string }{
+		"roomier":        {``, ``, "value.in.f29*"},
+		"roomier_open":   {`"value":{"type":"object","dynamic":true}`, ``, "*.in.f29"},
+		"roomier_column": {`"value":{"type":"object","enabled":false}`, `in: json`, "in.f29*"},
+	} {
+		o.putTemplate(t, name, `"settings":{"index.mapping.total_fields.limit":100},"mappings":{"properties":{`+c.value+`}}`)
+		table, value := name+`: {prefix: "", columns: {`+c.columns+`}}`, `{"in":`+manyNames(30)+`}`
+		refusalOf(t, o.table(t, o.URL, table), value, saying)
+		must(t, o.call("PUT", "/"+name+"-storage/_settings", []byte(`{"index.mapping.total_fields.limit":2000}`), nil))
+		must(t, takeOver(t, o.table(t, o.URL, table), "only").apply(10, put(10, "a", value)))
+		o.expectFailures(t, name, searchesOf(c.pattern)...)
+	}
+}
+
+func unguardableNames(t *testing.T, o openSearchSystem) {
+	deep := func(levels int) string { return `{"` + strings.Repeat("a.", levels-1) + `b":1}` }
+	var said string
+	for _, value := range []string{deep(16), `{"` + strings.Repeat("n", 250) + `":1}`, `{"a\tb":1}`} {
+		said = refusalOf(t, o.destination(t, "nameless"), value, "no room to name")
+	}
+	must(t, takeOver(t, o.destination(t, "nameless"), "first").apply(10, put(10, "b", deep(15)), put(10, "c", `{"`+strings.Repeat("n", 249)+`":1,"":1}`)))
+	o.sendAdvisedPut(t, said)
+	must(t, takeOver(t, o.destination(t, "nameless"), "second").apply(10, put(10, "a", deep(16))))
+	o.expectCounts(t, "nameless", map[string]int{"*:*": 3})
 }
 
 // As the guide says, such a query asks to skip the fields that cannot answer it.
@@ -242,7 +287,7 @@ func patternsOfTwoNames(t *testing.T, o openSearchSystem) {
 	must(t, takeOver(t, o.destination(t, "echoed"), "only").apply(10, put(10, "a", `{"pickup":{"address":{"city":"Fresno"}},"a.b.c.d.e.f.g.h":"Fresno"}`)))
 	o.expectFailures(t, "echoed", searchesOf("value.*.address.city", "*.pickup.address.city", "*.g.h")...)
 
-	o.putTemplate(t, "echoed_short", `"settings":{"index.mapping.depth.limit":8}`)
+	o.putTemplate(t, "echoed_short", `"settings":{"index.mapping.depth.limit":8},"mappings":{"properties":{`+anyNames+`}}`)
 	must(t, takeOver(t, o.destination(t, "echoed_short"), "only").apply(10, put(10, "a", `{"a.b.c.d.e":1,"f.g.h.i.j.k":1,"l.m.n.o.p.q.r.s":1,"to":{"city":"Fresno"}}`)))
 	o.expectFailures(t, "echoed_short", searchesOf("*.to.city", "*.e", "value.f.g.h.i.j.k*", "value.l.m.n.o.p.q.*")...)
 }

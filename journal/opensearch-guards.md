@@ -17,8 +17,8 @@ A right answer to `exists` would need a flag for each path in every document, an
 ## What no mapping can do
 
 OpenSearch compares a pattern with each name of the mapping, and if none matches it runs nothing that an index can configure. So each path needs a field of its own. A mapping is bounded, and the names in values are not.
-The choice at the bound is between stopping the sink and leaving a narrow pattern silent. Objects that are keyed by ids are ordinary data, and patterns over their ids are not ordinary searches, so the sink goes on.
-From a third of the limit on fields, an object with a hundred members gets no more. From half, none does. Later names have only the guard of the nearest object, as the story `NarrowPatternCoversOnlyTheNamesOfTheMapping` shows.
+The choice at the bound is between stopping the sink and leaving a narrow pattern silent. Objects that are keyed by ids are ordinary data, and patterns over their ids are not ordinary searches, so at first the sink went on. [It now refuses such a row until the user has accepted that](opensearch-refusals-for-values.md).
+Once the user has, from a third of the limit on fields, an object with a hundred members gets no more. From half, none does. Later names have only the guard of the nearest object.
 
 A `lenient` query drops the error of each field. A guard that failed even there would fail a search of `*` too, which is lenient and has the right answer. The story `LenientQuerySkipsOnlyFieldsWithoutAType` shows the gap.
 

@@ -72,7 +72,7 @@ The tests use indexes that the earlier builds really wrote, in `integration/test
 
 ## What stays open
 
-A `lenient` query skips fields without a type. It asks for that, so that is a limit. We first called most of the following limits too, but no query asks for them, so they are known issues.
+A `lenient` query skips fields without a type. It asks for that, so that is a limit. We first called most of the following limits too, but no query asks for them, so they became known issues. [We have since ended some with refusals, and found others to be limits after all](opensearch-refusals-for-values.md). The table has our reasons of the time.
 
 | Known issue | Why the sink cannot end it |
 |---|---|
@@ -84,4 +84,3 @@ A `lenient` query skips fields without a type. It asks for that, so that is a li
 | An index of the last release keeps its mapping | A field cannot change. Refusing every such index would make all users reload for the few who have a template, or search a whole value's keyword |
 
 **Tests.** `TestOpenSearchAsUsersSetItUp`, and the stories `AliasThatIsMadeAmidAFillHidesTheColumnToo` and `LenientQuerySkipsOnlyFieldsWithoutAType` of `TestOpenSearch`.
-The known issues show in its stories `NarrowPatternAmongVeryManyFieldsIsRefused`, `EveryRowOfAColumnIsCounted`, `NoSearchFindsADeletedKey` and `TimesAreComparedExactly`, and in `IndexOfTheLastReleaseIsCheckedOnceAndWorks`.

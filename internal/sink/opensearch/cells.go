@@ -27,22 +27,33 @@ const inexactKey, inexactValue = "rangefeed", "inexact"
 
 const newIndexAdvice = `load a new index whose template maps %s as %s`
 
-// A cellError is about the first column that its field would round or pass over. Its advice covers any further ones, so that the sink stops only once.
+// A cellError is about the first column, or other field, that the index would round or pass over. Its advice covers any further ones, so that the sink stops only once.
 type cellError struct {
-	table                   *tables.Table
-	column, finding, better string
-	accepting               object // The definitions with which the fields take such values, by column.
+	table                    *tables.Table
+	mapping                  mapping
+	subject, finding, remedy string
+	accepting                map[string]object // The definitions with which the fields take such values, by path.
+}
+
+// inexact completes an error with the definition by which the user can have a field take such values.
+func (m mapping) inexact(t *tables.Table, path string, f field, e cellError) error {
+	definition, meta := object{}, map[string]string{}
+	_ = json.Unmarshal(f.definition, &definition) // It has been read before.
+	maps.Copy(meta, f.Meta)
+	meta[inexactKey], definition["meta"] = inexactValue, meta
+	e.table, e.mapping, e.accepting = t, m, map[string]object{path: definition}
+	return &e
 }
 
 // Error names the guide early, since a dead letter keeps only the beginning of its reason.
 func (e *cellError) Error() string {
 	var further string
 	if len(e.accepting) > 1 {
-		further = fmt.Sprintf("; the columns %s all have such values", strings.Join(slices.Sorted(maps.Keys(e.accepting)), ", "))
+		further = fmt.Sprintf("; the request below covers the fields %s", strings.Join(slices.Sorted(maps.Keys(e.accepting)), ", "))
 	}
-	accept, _ := json.Marshal(object{"properties": e.accepting})
-	return fmt.Sprintf(`searches would be wrong about its column %s (see "Values that a field cannot hold" in docs/sinks/opensearch.md), %s%s; either `+newIndexAdvice+
-		", or accept that by sending PUT %s/_mapping %s and starting the sink again", e.column, e.finding, further, e.column, e.better, storage(e.table), accept)
+	accept, _ := json.Marshal(e.mapping.define(e.accepting))
+	return fmt.Sprintf(`searches would be wrong about its %s (see "Values that a field cannot hold" in docs/sinks/opensearch.md), %s%s; either %s`+
+		", or accept that by sending PUT %s/_mapping %s and starting the sink again", e.subject, e.finding, further, e.remedy, storage(e.table), accept)
 }
 
 // addReason returns the first of two reasons to refuse rows of one table, with the advice of both if one request can follow that.
@@ -59,6 +70,8 @@ func (m mapping) checkCell(t *tables.Table, c tables.Column, cell tables.Value) 
 	f := m.top[c.Name]
 	if cell.Null {
 		return nil
+	} else if c.Type.Kind == tables.JSONKind {
+		return m.checkScalars(t, c.Name, cell.Bytes)
 	}
 	unit := time.Microsecond
 	if c.Type.Kind == tables.DateKind {
@@ -81,13 +94,15 @@ func (m mapping) checkCell(t *tables.Table, c tables.Column, cell tables.Value) 
 	if loss == "" {
 		return nil
 	}
-	var definition object
-	_ = json.Unmarshal(m.Properties[c.Name], &definition) // It has been read before.
-	meta := map[string]string{}
-	maps.Copy(meta, f.Meta)
-	meta[inexactKey], definition["meta"] = inexactValue, meta
-	finding := fmt.Sprintf("which is %.40q, since the field %s %s", c.Type.AppendText(nil, cell), name, loss)
-	return &cellError{table: t, column: c.Name, finding: finding, better: better, accepting: object{c.Name: definition}}
+	subject := "column " + c.Name
+	if c.Name == "value" || c.Name == "value_text" {
+		subject = "field " + c.Name
+	}
+	return m.inexact(t, c.Name, f, cellError{
+		subject: subject,
+		finding: fmt.Sprintf("which is %.40q, since the field %s %s", c.Type.AppendText(nil, cell), name, loss),
+		remedy:  fmt.Sprintf(newIndexAdvice, c.Name, better),
+	})
 }
 
 // loses says what a field would do to a value that it cannot hold, and which definition would hold that. Both are empty for any other value.
@@ -132,24 +147,29 @@ func (f field) rounds(number string) bool {
 	return tables.Shortest(indexed) != tables.Shortest(number)
 }
 
-// checkStoredCells reads this partition's rows once, if an earlier release has written them without checkCell.
+// checkStoredCells reads this partition's rows once, if an earlier release has written them without checkCell and checkContent.
 func (w *writer) checkStoredCells(ctx context.Context, filled tables.Definitions) error {
+	if w.cellsChecked {
+		return nil
+	}
 	for _, t := range w.d.set.Tables {
-		if w.cellsChecked || len(t.ChangedSince(filled)) == len(t.Columns) {
-			continue
-		}
 		var refusal error
 		var firstKey []byte
 		err := w.eachStored(ctx, t, func(c client.Change) error {
+			if _, _, err := w.guardChanges(ctx, c); err != nil { // There may be more room for them by now.
+				return err
+			}
+			if refusal == nil {
+				firstKey = c.Key
+			}
+			m := w.encoder.mappings[t.Name]
 			row, _ := t.Row(nil, c.Key, c.Value, false) // A misfit is null, and has been refused.
 			for i, column := range t.Columns {
-				if err := w.encoder.mappings[t.Name].checkCell(t, column, row[i]); err != nil && filled[t.Name+"."+column.Name] != "" {
-					if refusal == nil {
-						firstKey = c.Key
-					}
-					refusal = addReason(refusal, err)
+				if filled[t.Name+"."+column.Name] != "" {
+					refusal = addReason(refusal, m.checkCell(t, column, row[i]))
 				}
 			}
+			refusal = addReason(refusal, m.checkContent(t, c.Value))
 			return nil
 		})
 		if err != nil {

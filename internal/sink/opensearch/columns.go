@@ -150,9 +150,9 @@ func (f field) typeName() string {
 
 // chooseField returns the definition for a column that has none: that of the user's first dynamic template for such a field, or else the sink's.
 func (m mapping) chooseField(c tables.Column) (json.RawMessage, error) {
-	own, kind := fieldMapping(c.Type)
-	rule := m.usersRule(c.Name, kind)
-	if rule == nil || kind == "" || m.Dynamic == "false" || m.Dynamic == "strict" {
+	own, _ := fieldMapping(c.Type)
+	rule := m.ruleOf(c)
+	if rule == nil {
 		return json.Marshal(own)
 	}
 	for _, condition := range []string{"match", "unmatch", "path_match", "path_unmatch"} {
@@ -160,10 +160,24 @@ func (m mapping) chooseField(c tables.Column) (json.RawMessage, error) {
 			return nil, fmt.Errorf("by a dynamic template whose pattern %q the sink cannot read, so list it under the properties", pattern)
 		}
 	}
-	definition := object{"type": own["type"]}
+	return applyRule(rule, c.Name, fmt.Sprint(own["type"])), nil
+}
+
+// ruleOf returns the user's first dynamic template that applies to a column, or nil.
+func (m mapping) ruleOf(c tables.Column) object {
+	_, kind := fieldMapping(c.Type)
+	if kind == "" || m.Dynamic == "false" || m.Dynamic == "strict" {
+		return nil
+	}
+	return m.usersRule(c.Name, kind)
+}
+
+// applyRule returns the definition that a dynamic template gives a field, which would otherwise have some type.
+func applyRule(rule object, name, otherwise string) json.RawMessage {
+	definition := object{"type": otherwise}
 	if chosen, ok := rule["mapping"].(object); ok {
 		maps.Copy(definition, chosen)
 	}
-	text, err := json.Marshal(definition)
-	return []byte(strings.NewReplacer("{name}", c.Name, "{dynamic_type}", fmt.Sprint(own["type"])).Replace(string(text))), err
+	text, _ := json.Marshal(definition) // It has been read from JSON.
+	return []byte(strings.NewReplacer("{name}", name, "{dynamic_type}", otherwise).Replace(string(text)))
 }

@@ -120,7 +120,7 @@ func (m mapping) scopes() []string {
 
 // checkNestedRules refuses a dynamic template that could make a nested object in "value". No guard can be prepared for a scope without a name.
 func (m mapping) checkNestedRules(t *tables.Table) error {
-	if !slices.ContainsFunc(slices.Collect(maps.Values(m.inValue)), func(f field) bool { return f.Dynamic == "true" || strings.HasSuffix(f.Dynamic, "_templates") }) {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(m.inValue)), func(f field) bool { return f.Dynamic == "true" || strings.HasSuffix(string(f.Dynamic), "_templates") }) {
 		return nil
 	}
 	for name, rule := range m.rules() {

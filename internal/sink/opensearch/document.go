@@ -48,11 +48,15 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	t := e.set.Lookup(c.Key)
 	// This also checks that a value is JSON. One that broke the request's
 	// framing could write any document.
-	if misfit := e.setRow(t, c); misfit != nil {
-		return dst, misfit
+	m, misfit := e.mappings[t.Name], e.setRow(t, c)
+	if misfit == nil {
+		misfit = m.checkValue(t, c)
 	}
-	if err := e.mappings[t.Name].checkValue(t, c); err != nil {
-		return dst, err
+	if !c.Delete {
+		misfit = addReason(misfit, m.checkContent(t, c.Value))
+	}
+	if misfit != nil {
+		return dst, misfit
 	}
 	return e.appendRow(dst, t, c), nil
 }

@@ -34,7 +34,7 @@ var soundReplies = []struct{ part, body string }{
 	{"/_search?", `{"_scroll_id":"s","hits":{"hits":[{"_id":"k","_source":{"key":"k","ts":"2"}}]}}`},
 	{"/_search/scroll", `{"_scroll_id":"s","hits":{"hits":[]}}`},
 	{"/_refresh", `{"_shards":{"failed":0}}`},
-	{"/_mapping", `{"kv-storage":{"mappings":{"_meta":{"rangefeed_sink":"search"},"dynamic_templates":[{"` + untypedTemplate + `string":{}}],` +
+	{"/_mapping", `{"kv-storage":{"mappings":{"_meta":{"rangefeed_sink":"search","rangefeed_declared":true},"dynamic_templates":[{"` + untypedTemplate + `string":{}}],` +
 		`"properties":{"@words":{"type":"text"},"value":{"properties":{"a":{"type":"double"}}}}}}}`},
 	{"/_cluster/settings", `{"persistent":{"` + partialResults + `":"false"}}`},
 	{"/_aliases", `{"acknowledged":true}`},

@@ -79,8 +79,8 @@ func asUnguarded(t *tables.Table, err error) error {
 
 // Write gives the fields of some changes their guards, before any search can find those documents.
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
-	unguarded, anyDynamic := w.findUnguarded(changes)
-	if err := w.guard(ctx, unguarded); err != nil {
+	unguarded, anyDynamic, err := w.guardChanges(ctx, changes...)
+	if err != nil {
 		return err
 	}
 	if err := w.write(ctx, changes); err != nil || !anyDynamic {
@@ -94,11 +94,25 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	if err := w.guard(ctx, unguarded); err != nil {
 		return err
 	}
-	// Only now is it certain which of the new fields are kept from searches.
+	// Only now is it certain which of the new fields are kept from searches, and which are refused.
 	return w.write(ctx, slices.DeleteFunc(slices.Clone(changes), func(c client.Change) bool {
 		t := w.d.set.Lookup(c.Key)
-		return unguarded[t] == nil || bytes.Equal(before[t.Name].appendWords(nil, t, c.Value), w.encoder.mappings[t.Name].appendWords(nil, t, c.Value))
+		was, now := before[t.Name], w.encoder.mappings[t.Name]
+		return unguarded[t] == nil || bytes.Equal(was.appendWords(nil, t, c.Value), now.appendWords(nil, t, c.Value)) &&
+			(now.checkContent(t, c.Value) == nil || was.checkContent(t, c.Value) != nil)
 	}))
+}
+
+// guardChanges gives some changes their guards, and returns what findUnguarded has found. It looks twice, since the user may have raised the limit on fields.
+func (w *writer) guardChanges(ctx context.Context, changes ...client.Change) (unguarded map[*tables.Table][]string, anyDynamic bool, _ error) {
+	if unguarded, _ = w.findUnguarded(changes); len(unguarded) == 0 {
+		return nil, false, nil
+	}
+	if err := w.guard(ctx, unguarded); err != nil {
+		return nil, false, err
+	}
+	unguarded, anyDynamic = w.findUnguarded(changes)
+	return unguarded, anyDynamic, w.guard(ctx, unguarded)
 }
 
 // findUnguarded returns the scalars that may need a guard, and whether dynamic templates will decide about any.
@@ -170,13 +184,17 @@ func (d *Destination) addGuards(ctx context.Context, t *tables.Table, paths []st
 	return mapping{}, asUnguarded(t, refusal)
 }
 
-// planGuards adds guards for some scalars to m, and returns the definitions of their fields. They leave half of the limit on fields to the user.
+// planGuards adds guards for some scalars to m, and returns the definitions of their fields. They leave a third of the limit on fields to the user,
+// or half if a row can do without them.
 func (m *mapping) planGuards(paths []string, limit int) map[string]object {
 	all := map[string]object{}
 	for _, path := range paths {
 		for {
 			used := len(m.Properties) + len(m.inValue)
-			m.isCrowded, m.isFull = used >= limit/3, used >= limit/2
+			m.isCrowded, m.isFull = false, used >= limit*2/3
+			if m.takesAnyNames() {
+				m.isCrowded, m.isFull = used >= limit/3, used >= limit/2
+			}
 			next, _ := m.nextGuard(path)
 			if next == nil {
 				break

@@ -264,8 +264,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			return e.appendRow(dst, t, c), misfit
 		}
 		err := w.eachStored(ctx, t, func(c client.Change) error {
-			unguarded, _ := w.findUnguarded([]client.Change{c}) // Those of a new json column.
-			if err := w.guard(ctx, unguarded); err != nil {
+			if _, _, err := w.guardChanges(ctx, c); err != nil { // Those of a new json column.
 				return err
 			}
 			return w.enqueue([]client.Change{c}, encode)

@@ -22,8 +22,9 @@ type mapping struct {
 		// Declared is set as the index is created, before it has wordsField.
 		Declared bool `json:"rangefeed_declared"`
 	} `json:"_meta"`
-	Source    object   `json:"_source"`
-	Templates []object `json:"dynamic_templates"`
+	Source       object   `json:"_source"`
+	DetectsDates *bool    `json:"date_detection"`
+	Templates    []object `json:"dynamic_templates"`
 
 	// top has the fields of the document itself, such as the columns.
 	top map[string]field
@@ -44,7 +45,7 @@ type field struct {
 	Index      *bool
 	InParent   bool `json:"include_in_parent"`
 	InRoot     bool `json:"include_in_root"`
-	Dynamic    string
+	Dynamic    setting
 	Properties map[string]json.RawMessage
 
 	// Fields index the same value in further ways.
@@ -54,6 +55,22 @@ type field struct {
 
 	Format          string
 	IgnoreMalformed *bool `json:"ignore_malformed"`
+
+	definition json.RawMessage // From which it was read.
+}
+
+// A setting is text in an index's mapping, and may be a boolean in a template's.
+type setting string
+
+func (s *setting) UnmarshalJSON(text []byte) error {
+	*s = setting(strings.Trim(string(text), `"`))
+	return nil
+}
+
+func readField(definition json.RawMessage) (field, error) {
+	f := field{definition: definition}
+	err := json.Unmarshal(definition, &f)
+	return f, err
 }
 
 func (f field) isObject() bool { return f.Type == "" || f.Type == "object" || f.Type == "nested" }
@@ -72,8 +89,8 @@ func (d *Destination) readMapping(ctx context.Context, t *tables.Table) (mapping
 	m.top, m.inValue, m.members = map[string]field{}, map[string]field{}, map[string]int{}
 	var err error
 	for name, definition := range m.Properties {
-		var f field
-		err = errors.Join(err, json.Unmarshal(definition, &f))
+		f, unread := readField(definition)
+		err = errors.Join(err, unread)
 		if m.top[name] = f; name == "value" || f.isObject() && !f.isIndexedObject() {
 			err = errors.Join(err, m.add(name, definition))
 		}
@@ -82,8 +99,7 @@ func (d *Destination) readMapping(ctx context.Context, t *tables.Table) (mapping
 }
 
 func (m *mapping) add(path string, definition json.RawMessage) error {
-	var f field
-	err := json.Unmarshal(definition, &f)
+	f, err := readField(definition)
 	if _, known := m.inValue[path]; !known {
 		m.members[strings.TrimSuffix(path, "."+lastName(path))]++
 	}
@@ -119,7 +135,7 @@ func (m mapping) hasTemplate(name string) bool {
 }
 
 // dynamicAt returns what OpenSearch does with a path that has no field.
-func (m mapping) dynamicAt(path string) string {
+func (m mapping) dynamicAt(path string) setting {
 	dynamic := cmp.Or(m.Dynamic, "true") // The innermost setting counts.
 	for i := range path {
 		if path[i] != '.' {

@@ -131,7 +131,7 @@ type progressRecord struct {
 	Markers map[string][]shardMarker `json:"witnesses,omitempty"`
 	// Rewriting lists the tables whose documents may have the columns of some other file than the stored one.
 	Rewriting []string `json:"rewriting,omitempty"`
-	// CellsChecked says that the index's fields hold this partition's columns exactly. An earlier release drops it.
+	// CellsChecked says that the index's fields hold this partition's rows exactly, and as the user's template asks. An earlier release drops it.
 	CellsChecked bool `json:"cells_checked,omitempty"`
 }
 
@@ -155,6 +155,14 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	}
 	if err := s.Admit(stored.Progress); err != nil {
 		return nil, sink.Progress{}, err
+	}
+	for _, t := range d.set.Tables {
+		if stored.CellsChecked {
+			break
+		}
+		if err := d.checkOverridden(ctx, s, t); err != nil {
+			return nil, sink.Progress{}, err
+		}
 	}
 	s.Schema = s.Schema.After(stored.Schema) // Another partition's progress may still be in the index of a table that this one has dropped.
 	siblings, err := d.checkSiblings(ctx, s)
