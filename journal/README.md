@@ -98,6 +98,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [opensearch-mapping](opensearch-mapping.md): the types of the fields of `value`, while the sink still guessed them.
 - [opensearch-declared-types](opensearch-declared-types.md) and [opensearch-guards](opensearch-guards.md): why a query of a field without a type fails, and how.
 - [opensearch-templates-and-aliases](opensearch-templates-and-aliases.md): obeying a template, moving aliases, and refusing what a field cannot hold.
+- [opensearch-refusals-for-values](opensearch-refusals-for-values.md): overridden templates, names without room and times in values, and which wrong answers are limits.
 - [opensearch-new-columns](opensearch-new-columns.md): an empty index that fails searches of a column until it is filled in.
 - [what-readers-of-lakes-and-search-must-do](what-readers-of-lakes-and-search-must-do.md): the caveats that no sink can remove.
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
