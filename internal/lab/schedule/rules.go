@@ -45,6 +45,7 @@ var rules = []rule{
 	{integration, "./integration/writers", "TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn", needs{timed: true}},
 	{integration, "./integration/writers", "TestLosersThatNoLongerWantTheKeyDoNotGiveUpInLine", needs{timed: true}},
 	{integration, "./integration/writers", "TestTheJavaExampleWritesAndReadsWithCertificates", needs{timed: true}},
+	{integration, "./internal/lab/verify", "TestNoWriterHoldsTheReadersOfACrampedCaptureNode", needs{timed: true}},
 	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{timed: true}},
 	{integration, "./internal/lab/surge", "TestAnOverloadOfRealProcessesKeepsThePromises", needs{timed: true}},
 	{integration, "./internal/lab/surge", "TestSkewedKeysCalmAfterARackIsLost", needs{alone: true}},
