@@ -45,9 +45,11 @@ var rules = []rule{
 	{integration, "./integration/writers", "TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn", needs{timed: true}},
 	{integration, "./integration/writers", "TestLosersThatNoLongerWantTheKeyDoNotGiveUpInLine", needs{timed: true}},
 	{integration, "./integration/writers", "TestTheJavaExampleWritesAndReadsWithCertificates", needs{timed: true}},
-	{integration, "./internal/lab/verify", "TestNoWriterHoldsTheReadersOfACrampedCaptureNode", needs{timed: true}},
-	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{timed: true}},
 	{integration, "./internal/lab/surge", "TestAnOverloadOfRealProcessesKeepsThePromises", needs{timed: true}},
+
+	// These judge time while they keep many cores busy.
+	{integration, "./internal/lab/verify", "TestNoWriterHoldsTheReadersOfACrampedCaptureNode", needs{alone: true}},
+	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{alone: true}},
 	{integration, "./internal/lab/surge", "TestSkewedKeysCalmAfterARackIsLost", needs{alone: true}},
 
 	{unit, "./internal/lab/sim", "*", needs{threads: 6}},
