@@ -52,6 +52,13 @@ var rules = []rule{
 	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{alone: true}},
 	{integration, "./internal/lab/surge", "TestSkewedKeysCalmAfterARackIsLost", needs{alone: true}},
 
+	{unit, "./internal/disk", "*", needs{disk: true}},
+	{unit, "./internal/node", "TestOnlyACopyOfADirectoryIsTakenForOne", needs{disk: true}},
+	{unit, "./internal/node", "TestABirthTimeThatAPowerCutHasDamagedProvesNoCopy", needs{disk: true}},
+	{unit, "./internal/store", "TestANodeSyncsTheFilesThatItFindsBeforeItServes", needs{disk: true}},
+	{integration, "./integration/faults", "TestPromisesHold/bad_disks", needs{disk: true}},
+	{integration, "./integration/faults", "TestPromisesHold/stuck_disks", needs{disk: true}},
+
 	{unit, "./internal/lab/sim", "*", needs{threads: 6}},
 	{integration, "./internal/lab/sim", "*", needs{threads: 6}},
 
@@ -81,8 +88,8 @@ func applyRules(tests []test, rules []rule, suites []suite, whole bool) ([]test,
 			case !r.covers(t):
 				continue
 			case strings.Contains(r.name, "/"):
-				tests[i].args = []string{"-test.skip=" + exactly(r.name)}
-				t.name, t.needs = r.name, r.needs
+				tests[i].apart = append(t.apart, exactly(r.name))
+				t.name, t.apart, t.needs = r.name, nil, r.needs
 				subtests = append(subtests, t)
 			default:
 				tests[i].needs = r.needs

@@ -51,7 +51,7 @@ func (r runner) run(ctx context.Context, t test, allowed []int) result {
 		selected += "/" + r.subtests
 	}
 	var output bytes.Buffer
-	cmd := exec.CommandContext(ctx, t.binary, append([]string{"-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=" + selected}, t.args...)...)
+	cmd := exec.CommandContext(ctx, t.binary, append([]string{"-test.paniconexit0", "-test.timeout=" + timeout.String(), "-test.run=" + selected, "-test.skip=" + strings.Join(t.apart, "|")}, t.args...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = t.dir, &output, &output, time.Minute
 	cmd.Env = slices.Concat(cmd.Environ(), r.env, []string{"TMPDIR=" + tmp})
 	if t.threads > 0 {

@@ -86,12 +86,12 @@ func TestTheQueueRunsEachTestOnceWithinTheCores(t *testing.T) {
 
 func TestASubtestWithARuleRunsOnceAndByItself(t *testing.T) {
 	found := []test{{suite: unit.name, dir: "./a", name: "TestA"}, {suite: unit.name, dir: "./b", name: "TestA"}}
-	tests, err := applyRules(found, []rule{{unit, "./a", "TestA/slow", needs{timed: true}}}, []suite{unit}, true)
+	tests, err := applyRules(found, []rule{{unit, "./a", "TestA/slow", needs{timed: true}}, {unit, "./a", "TestA/big", needs{}}}, []suite{unit}, true)
 	got := fmt.Sprint(err)
 	for _, one := range tests {
-		got += fmt.Sprint(", ", one.key(), " ", one.timed, " ", one.args)
+		got += fmt.Sprint(", ", one.key(), " ", one.timed, " ", one.apart)
 	}
-	if want := "<nil>, unit ./a TestA false [-test.skip=^TestA$/^slow$], unit ./b TestA false [], unit ./a TestA/slow true []"; got != want {
+	if want := "<nil>, unit ./a TestA false [^TestA$/^slow$ ^TestA$/^big$], unit ./b TestA false [], unit ./a TestA/slow true [], unit ./a TestA/big false []"; got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
@@ -137,6 +137,11 @@ func TestHasOneCore(t *testing.T) {
 	}
 }
 func TestFails(t *testing.T)  { t.Run("inside", func(t *testing.T) { t.Error("the reason") }) }
+func TestSplit(t *testing.T) {
+	t.Run("a", func(t *testing.T) { t.Fail() })
+	t.Run("b", func(t *testing.T) { t.Fail() })
+	t.Run("c", func(t *testing.T) {})
+}
 func TestExits(t *testing.T)  { os.Exit(0) }
 func TestPanics(t *testing.T) { panic("boom") }
 func FuzzSeed(f *testing.F)   { f.Add(1); f.Fuzz(func(t *testing.T, n int) { t.Fail() }) }
@@ -159,6 +164,7 @@ func TestEveryKindOfTestIsFoundAndEveryFailureIsReported(t *testing.T) {
 	if err != nil || coresErr != nil {
 		t.Fatal(err, coresErr)
 	}
+	tests, _ = applyRules(tests, []rule{{unit, ".", "TestSplit/a", needs{}}, {unit, ".", "TestSplit/b", needs{}}}, nil, false)
 	gone := tests[0]
 	gone.name = "TestGone"
 	tests = append(tests, gone)
@@ -172,10 +178,10 @@ func TestEveryKindOfTestIsFoundAndEveryFailureIsReported(t *testing.T) {
 			passed = append(passed, res.key())
 		}
 	}
-	if want := []string{"unit . TestHasOneCore", "integration . TestTagged"}; !slices.Equal(passed, want) {
+	if want := []string{"unit . TestHasOneCore", "unit . TestSplit", "integration . TestTagged"}; !slices.Equal(passed, want) {
 		t.Errorf("these passed: %q", passed)
 	}
-	if err := report.finish(nil); err == nil || !strings.HasSuffix(out.String(), "\n2 passed, 6 failed\n") || !strings.Contains(out.String(), "the reason") {
+	if err := report.finish(nil); err == nil || !strings.HasSuffix(out.String(), "\n3 passed, 8 failed\n") || !strings.Contains(out.String(), "the reason") {
 		t.Errorf("the report gave %v, and:\n%s", err, &out)
 	}
 }

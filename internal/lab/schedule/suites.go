@@ -51,6 +51,7 @@ type test struct {
 	dir    string // Of its package, from the root of the repository.
 	name   string
 	binary string
+	apart  []string // The patterns of its subtests that are processes of their own.
 	needs
 }
 
