@@ -174,6 +174,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [rare-test-failures](rare-test-failures.md): five ways to provoke them, two faults of the product, and what is left.
 - [ids-after-a-disaster](ids-after-a-disaster.md): how backups and the log keep ids, and what is refused when some are lost.
 - [what-a-new-cluster-knows](what-a-new-cluster-knows.md): what a switchover carries, and what a restore marks as unknown.
+- [scheduling-tests](scheduling-tests.md): one queue for all tests, so that a verdict does not depend on what runs beside it.
 - [test-tiers](test-tiers.md): the quick tier, the order of CI, and expected failures that name their symptom.
 - [writing-each-thing-once](writing-each-thing-once.md): one route cache, hedger, frame parser, memory account and throttle, and why lines rose.
 - [changes-up-to-ee6a5eae](changes-up-to-ee6a5eae.md): the changelog before the first release.

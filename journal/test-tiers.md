@@ -1,5 +1,7 @@
 # Tiers of tests
 
+[One queue](scheduling-tests.md) has since replaced the stages that this entry describes.
+
 **The problem.** The only gate was `.ci/run`, which took 28 minutes on 32 cores, so eight branches could not each pass it before a merge. It never ran the race detector.
 Its test of a ten-minute pause, and its downloads, began only after `make test`. An expected failure passed whatever its test found.
 
