@@ -4,7 +4,7 @@
 //
 // Each test is a process of its own. All of them wait in one queue, longest first, and a test starts
 // only when the cores that it needs are free. costs.txt says how long each takes and how many cores it
-// uses. The tests that judge real time run one after another, on cores that no other test may use.
+// uses. The tests that judge real time run last, one after another, with nothing beside them.
 //
 //	go run ./internal/lab/schedule -suites unit,integration [-run PATTERN] [PACKAGES]
 package main
@@ -17,11 +17,11 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 
-	"github.com/rangefeed/rangefeed/internal/lab/affinity"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
@@ -65,11 +65,7 @@ func schedule(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w; run this from the root of the repository", err)
 	}
-	allowed, err := affinity.Allowed()
-	if err != nil {
-		return err
-	}
-	scratch, err := makeScratch(len(allowed))
+	scratch, err := makeScratch(runtime.NumCPU())
 	if err != nil {
 		return err
 	}
@@ -101,7 +97,7 @@ func schedule(ctx context.Context) (err error) {
 	tests = slices.Repeat(tests, *count)
 	report := newReport(os.Stdout, tests)
 	r := runner{scratch: scratch, subtests: subtests, env: []string{built, seeds}}
-	runQueue(ctx, tests, costs, allowed, func(t test, cores []int) { report.add(r.run(ctx, t, cores)) })
+	runQueue(ctx, tests, costs, runtime.NumCPU(), func(t test) { report.add(r.run(ctx, t)) })
 	if ctx.Err() != nil {
 		return errors.New("interrupted")
 	}

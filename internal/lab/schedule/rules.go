@@ -17,10 +17,8 @@ var startsClusters = regexp.MustCompile(`^\./(client|client/kv|cmd/rangefeed|doc
 
 // needs is what sets a test apart from the usual ones.
 type needs struct {
-	// timed tests judge real time, so they have their cores to themselves, and a real disk.
+	// timed tests judge real time, so they have the machine to themselves, and a real disk.
 	timed bool
-	// alone tests run last, on the whole machine and a real disk.
-	alone bool
 	// disk tests need a real file system. The files of all others are in memory, where no test's syncs delay another's.
 	disk bool
 	// threads bounds a test that would fill all the cores that it is given.
@@ -46,11 +44,9 @@ var rules = []rule{
 	{integration, "./integration/writers", "TestLosersThatNoLongerWantTheKeyDoNotGiveUpInLine", needs{timed: true}},
 	{integration, "./integration/writers", "TestTheJavaExampleWritesAndReadsWithCertificates", needs{timed: true}},
 	{integration, "./internal/lab/surge", "TestAnOverloadOfRealProcessesKeepsThePromises", needs{timed: true}},
-
-	// These judge time while they keep many cores busy.
-	{integration, "./internal/lab/verify", "TestNoWriterHoldsTheReadersOfACrampedCaptureNode", needs{alone: true}},
-	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{alone: true}},
-	{integration, "./internal/lab/surge", "TestSkewedKeysCalmAfterARackIsLost", needs{alone: true}},
+	{integration, "./internal/lab/verify", "TestNoWriterHoldsTheReadersOfACrampedCaptureNode", needs{timed: true}},
+	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{timed: true}},
+	{integration, "./internal/lab/surge", "TestSkewedKeysCalmAfterARackIsLost", needs{timed: true}},
 
 	{unit, "./internal/disk", "*", needs{disk: true}},
 	{unit, "./internal/node", "TestOnlyACopyOfADirectoryIsTakenForOne", needs{disk: true}},

@@ -14,8 +14,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/rangefeed/rangefeed/internal/lab/affinity"
 )
 
 // timeout ends a test that hangs, with the stacks of its goroutines.
@@ -35,9 +33,9 @@ type runner struct {
 	subtests string // A pattern, or empty for all.
 }
 
-func (r runner) run(ctx context.Context, t test, allowed []int) result {
+func (r runner) run(ctx context.Context, t test) result {
 	parent := r.scratch.memory
-	if t.timed || t.alone || t.disk {
+	if t.timed || t.disk {
 		parent = r.scratch.disk
 	}
 	tmp, err := openDir(parent)
@@ -55,22 +53,16 @@ func (r runner) run(ctx context.Context, t test, allowed []int) result {
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = t.dir, &output, &output, time.Minute
 	cmd.Env = slices.Concat(cmd.Environ(), r.env, []string{"TMPDIR=" + tmp})
 	if t.threads > 0 {
-		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", min(t.threads, len(allowed))))
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", min(t.threads, runtime.NumCPU())))
 	}
 	// Linux divides the cores between sessions first, so a test with a thousand busy threads cannot starve one with few.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 
-	began, ended := time.Now(), make(chan error)
-	go func() {
-		runtime.LockOSThread() // The process inherits this thread's cores, and the thread ends with the goroutine.
-		if err := affinity.Confine(0, allowed); err != nil {
-			ended <- err
-			return
-		}
-		ended <- cmd.Run()
-	}()
-	res := result{test: t, err: <-ended}
+	runtime.LockOSThread() // The kernel kills the process when the thread that started it ends.
+	defer runtime.UnlockOSThread()
+	began := time.Now()
+	res := result{test: t, err: cmd.Run()}
 	res.output, res.seconds = output.Bytes(), time.Since(began).Seconds()
 	if state := cmd.ProcessState; state != nil {
 		res.cores = (state.UserTime() + state.SystemTime()).Seconds() / res.seconds

@@ -15,66 +15,55 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/lab/affinity"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 )
 
-// A turn is when and where the queue ran a test.
+// A turn is when the queue ran a test.
 type turn struct {
 	test
 	began, ended time.Time
-	cores        []int
 }
 
-func (a turn) meets(b turn) bool {
-	return a.began.Before(b.ended) && b.began.Before(a.ended) &&
-		slices.ContainsFunc(a.cores, func(core int) bool { return slices.Contains(b.cores, core) })
-}
+func (a turn) meets(b turn) bool { return a.began.Before(b.ended) && b.began.Before(a.ended) }
 
 func TestTheQueueRunsEachTestOnceWithinTheCores(t *testing.T) {
-	for _, size := range []int{1, 2, 15, 16, 32} {
+	for _, size := range []int{1, 2, 15, 32} {
 		synctest.Test(t, func(t *testing.T) {
 			random, all := chance.Of(t), costs{}
 			var tests []test
 			for i := range 300 {
-				one := test{name: fmt.Sprint(i), needs: needs{timed: i%50 == 0, alone: i == 7}}
+				one := test{name: fmt.Sprint(i), needs: needs{timed: i%50 == 0}}
 				tests, all[one.key()] = append(tests, one), cost{float64(1 + random.IntN(100)), 40 * random.Float64() * random.Float64() * random.Float64()}
 			}
 			var mu sync.Mutex
 			var turns []turn
-			runQueue(t.Context(), tests, all, random.Perm(size), func(one test, cores []int) {
+			runQueue(t.Context(), tests, all, size, func(one test) {
 				began := time.Now()
 				time.Sleep(time.Duration(all.of(one).seconds) * time.Second)
 				mu.Lock()
 				defer mu.Unlock()
-				turns = append(turns, turn{one, began, time.Now(), cores})
+				turns = append(turns, turn{one, began, time.Now()})
 			})
 
-			// A test that would use more than the shared cores books all of those.
+			// A test that would use more than the whole pool books all of it.
 			most := float64(size) * bookable / wholeCore
-			if size >= 2*timedCores {
-				most -= timedCores * bookable / wholeCore
-			}
 			ran := map[string]bool{}
 			for _, a := range turns {
 				ran[a.name] = true
 				busy := 0.0
 				for _, b := range turns {
-					if a.name != b.name && a.meets(b) && (a.timed || a.alone) {
-						t.Errorf("on %d cores, %s shared its own with %s", size, a.name, b.name)
+					if a.name != b.name && a.meets(b) && a.timed {
+						t.Errorf("on %d cores, the timed test %s ran beside %s", size, a.name, b.name)
 					}
 					if a.meets(b) && !b.began.After(a.began) {
 						busy += min(all.of(b.test).cores, most)
 					}
-					if !a.timed && !a.alone && !b.timed && !b.alone && a.began.Before(b.began) && all.of(a.test).seconds < all.of(b.test).seconds {
+					if !a.timed && !b.timed && a.began.Before(b.began) && all.of(a.test).seconds < all.of(b.test).seconds {
 						t.Errorf("on %d cores, %s began before the longer %s", size, a.name, b.name)
 					}
 				}
 				if busy > 0.8*float64(size) {
 					t.Errorf("%s began with %.1f of %d cores in use", a.name, busy, size)
-				}
-				if a.alone && len(a.cores) != size {
-					t.Errorf("%s had %d of %d cores", a.name, len(a.cores), size)
 				}
 			}
 			if len(turns) != len(tests) || len(ran) != len(tests) {
@@ -127,15 +116,10 @@ const sample = `package sample
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"testing"
 )
 
-func TestHasOneCore(t *testing.T) {
-	if runtime.NumCPU() != 1 {
-		t.Fail()
-	}
-}
+func TestPasses(t *testing.T) {}
 func TestFails(t *testing.T)  { t.Run("inside", func(t *testing.T) { t.Error("the reason") }) }
 func TestSplit(t *testing.T) {
 	t.Run("a", func(t *testing.T) { t.Fail() })
@@ -160,9 +144,8 @@ func TestEveryKindOfTestIsFoundAndEveryFailureIsReported(t *testing.T) {
 		}
 	}
 	tests, err := findTests(t.Context(), []suite{unit, integration}, nil, t.TempDir())
-	allowed, coresErr := affinity.Allowed()
-	if err != nil || coresErr != nil {
-		t.Fatal(err, coresErr)
+	if err != nil {
+		t.Fatal(err)
 	}
 	tests, _ = applyRules(tests, []rule{{unit, ".", "TestSplit/a", needs{}}, {unit, ".", "TestSplit/b", needs{}}}, nil, false)
 	gone := tests[0]
@@ -173,12 +156,12 @@ func TestEveryKindOfTestIsFoundAndEveryFailureIsReported(t *testing.T) {
 	report, r := newReport(&out, tests), runner{scratch: scratch{memory: t.TempDir()}}
 	var passed []string
 	for _, one := range tests {
-		res := r.run(t.Context(), one, allowed[:1])
+		res := r.run(t.Context(), one)
 		if report.add(res); res.err == nil {
 			passed = append(passed, res.key())
 		}
 	}
-	if want := []string{"unit . TestHasOneCore", "unit . TestSplit", "integration . TestTagged"}; !slices.Equal(passed, want) {
+	if want := []string{"unit . TestPasses", "unit . TestSplit", "integration . TestTagged"}; !slices.Equal(passed, want) {
 		t.Errorf("these passed: %q", passed)
 	}
 	if err := report.finish(nil); err == nil || !strings.HasSuffix(out.String(), "\n3 passed, 8 failed\n") || !strings.Contains(out.String(), "the reason") {
