@@ -37,8 +37,9 @@ All runs were on one machine with 32 cores.
 | The integration suite, with no recorded costs | The same, load average 1,300 | | Stopped after 750 | | Two trials of the largest transactions |
 | The race suite, on twelve cores | Seven other workloads | 1,348 | 502 | 3,133 | None |
 | All three, with the costs of those runs and eight cores kept | One to three other workloads | 4,155 | 1,345 | 30,495 | One of those trials, and two stories that shared a prefix |
+| The same from a clean clone, with fresh costs | Nothing | | Stopped after 1,397, before the last three timed tests | | The overloads |
 
-**We missed the aim of twenty minutes.** We had guessed that the tests mostly wait, and need about 15,000 CPU seconds. They need twice that, so 32 cores that were never idle would take 950 s, and downloads, the linter, compiling and the comparison add over 200.
+**We missed the aim of twenty minutes.** We had guessed that the tests mostly wait, and need about 15,000 CPU seconds. They need twice that, so 32 cores that were never idle would take 950 s, and downloads, the linter, compiling and the comparison add over 200. With the timed tests in turn at the end, we estimate the whole run at 33 minutes, against 28 before.
 A profile of the whole machine was flat: two fifths of the time was in the nodes, and no function had over 4%. Starting the binary costs about 0.1 s of CPU, which every command of every test pays.
 The largest costs are the fault runs (3,200 CPU seconds), the sinks' contract (2,450) and the overloads (3,050). The next things to try are a cheaper start, and running some of the timed tests side by side.
 
