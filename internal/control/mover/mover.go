@@ -28,7 +28,7 @@ const (
 	planInterval = 100 * time.Millisecond
 	// balanceQuiet is how long after a scatter, or a call of PauseBalance, the balancer stays out of the way.
 	balanceQuiet = 2 * time.Second
-	// The directory stands still during a pass of the balancer, which takes long among a thousand stores.
+	// Every task waits during a pass of the balancer, which takes long among a thousand stores.
 	// So passes get one part in balanceShare of the time, unless that leaves them over maxBalancePause apart.
 	balanceShare, maxBalancePause = 20, 500 * time.Millisecond
 )
@@ -60,7 +60,8 @@ type Mover struct {
 	cfg        Config
 	unanswered atomic.Bool
 
-	mu         sync.Mutex // Comes before the directory's lock.
+	mu         sync.Mutex           // Comes before the directory's lock.
+	dir        *directory.Directory // A mirror of the live one, so that no pass holds up a report or a look-up.
 	planner    *placement.Planner
 	observed   time.Time // When the planner was last told of the stores.
 	background map[*placement.Task]context.CancelFunc
@@ -70,25 +71,25 @@ type Mover struct {
 
 // New returns a Mover. It serves requests at once, and the planner while Run does.
 func New(cfg Config) *Mover {
-	m := &Mover{cfg: cfg, background: map[*placement.Task]context.CancelFunc{}}
-	cfg.Live.Directory(func(d *directory.Directory) { m.planner = placement.New(cfg.Placement, d) })
-	return m
+	dir := directory.New()
+	return &Mover{cfg: cfg, dir: dir, planner: placement.New(cfg.Placement, dir), background: map[*placement.Task]context.CancelFunc{}}
 }
 
 // TakeUnanswered reports whether a call to a store has failed since it was last asked.
 func (m *Mover) TakeUnanswered() bool { return m.unanswered.Swap(false) }
 
-// plan calls f with the planner, while the directory stands still. Outside Run, and before its
+// plan calls f with the planner, and the directory as it was just now. Outside Run, and before its
 // first turn, what the planner knows of the stores may be from an earlier term, and is renewed.
 func (m *Mover) plan(f func(*placement.Planner, *directory.Directory)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.cfg.Live.Directory(func(d *directory.Directory) {
-		if time.Since(m.observed) > 2*planInterval {
-			m.observeLocked()
-		}
-		f(m.planner, d)
-	})
+	var changes directory.Changes
+	m.cfg.Live.Directory(func(d *directory.Directory) { changes = d.TakeChanges() })
+	m.dir.Mirror(changes)
+	if time.Since(m.observed) > 2*planInterval {
+		m.observeLocked()
+	}
+	f(m.planner, m.dir)
 }
 
 func (m *Mover) observeLocked() {

@@ -9,7 +9,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 )
 
-// rangesToExplain is how many ranges WhyNoRepair looks at, since the directory stands still meanwhile.
+// rangesToExplain is how many ranges WhyNoRepair looks at, since every task waits meanwhile.
 const rangesToExplain = 64
 
 // WhyNoRepair explains one range that cannot leave a store which is lost or draining, or returns "". A range that only waits its turn is not one.
