@@ -14,7 +14,7 @@ Nothing is encrypted or authenticated, so use a private network. Ports are 7400 
   --hosts LIST           every host's name or address, with commas between them
   --me NAME              this host, as the list has it
   --data DIR             where the nodes keep their data, which is deleted at the end
-  --out DIR              where this host leaves its logs and results, under 400 KB in all
+  --out DIR              where this host leaves its logs, readings and results, whatever happens
   --binary FILE          rangefeed (default: bin/rangefeed of this checkout)
   --show                 print which host does what, and start nothing
 
@@ -38,13 +38,15 @@ Sizes:
 Phases, in seconds and in this order. Multiples of 5 fit the readings of CPU and counters.
   --warm-up S            (10)
   --steady S             (60)
-  --profile              10 s in which a store, a capture node and the oracle are profiled
+  --profile              10 s in which a store, a capture node and control are profiled. They are
+                         profiled again at the end of --overload, and every 20 s of --lost-rack
   --stall S              one consumer reads nothing, and then has half as long to catch up.
                          To send it to the stores, give less --capture-disk than those
                          seconds fill: 0.35 MB a second for each store of a shard
   --peak N               the most commits a second that the cluster carries. The load is raised to twice and
                          then three times that for --surge S (60). Then one store stands still for 3 s,
                          and then all do. There are 15 s to recover from each. Offer 70% of N otherwise
+  --overload S           one and a half times the load is offered. There are 15 s to recover
   --splits S             5,000 splits a minute
   --locks S              old and orphaned locks
   --lost-oracle S        the oracle's node is frozen, and stays so
@@ -61,7 +63,7 @@ readonly consumers=(billing search warehouse)
 # The pause keeps what one disturbance leaves behind out of the next one's figures.
 readonly overloads=(2x-peak 3x-peak freeze-one freeze-all) freeze_seconds=3 recovery_seconds=15
 readonly pause_seconds=5 profile_seconds=10 grace_seconds=15 merge_seconds=60
-readonly max_log_bytes=100000 max_out_bytes=400000
+readonly max_log_bytes=3000000 reading_seconds=5
 
 say() { echo "$(date +%T) $me: $*" >&2; }
 die() { say "$*"; exit 1; }
@@ -72,7 +74,7 @@ read_arguments() {
 	list='' me='' commit='' data='' out='' binary=$(dirname "$0")/../bin/rangefeed show=0 profile=0 capture_disk=3GiB
 	stores=0 stores_per_host=4 stores_per_rack=8 ranges_per_store=375 rate_per_store=625
 	control_hosts=3 shards=0 capture_hosts=0 consumer_hosts=0 partitions=1 generators=0
-	warm_up=10 steady=60 stall=0 peak=0 surge=60 stock=0 busy_retry_ms=0 splits=0 locks=0 lost_oracle=0 lost_rack=0 set_up=300 give_up=30
+	warm_up=10 steady=60 stall=0 peak=0 surge=60 stock=0 busy_retry_ms=0 overload=0 splits=0 locks=0 lost_oracle=0 lost_rack=0 set_up=300 give_up=30
 	while (($#)); do
 		local flag=$1 name=${1#--}
 		shift
@@ -83,7 +85,7 @@ read_arguments() {
 		--me | --data | --out | --binary | --capture-disk | --commit) ;;
 		--stores | --stores-per-host | --stores-per-rack | --ranges-per-store | --rate-per-store | --control-hosts | --shards | \
 			--capture-hosts | --consumer-hosts | --generators | --warm-up | --steady | --stall | --peak | --surge | --busy-retry-ms | \
-			--partitions | --splits | --locks | --lost-oracle | --lost-rack | --set-up | --give-up)
+			--partitions | --overload | --splits | --locks | --lost-oracle | --lost-rack | --set-up | --give-up)
 			[[ ${1-} =~ ^[1-9][0-9]*$ ]] || die "$flag wants a whole number above 0" ;;
 		*) die "there is no option $flag; try --help" ;;
 		esac
@@ -147,6 +149,8 @@ plan_phases() {
 		if [[ $name == freeze* ]]; then add_phase "$name" "$freeze_seconds" 0; else add_phase "$name" "$surge" 0; fi
 		add_phase "after-$name" "$recovery_seconds" 0
 	done
+	add_phase overload "$overload" 0
+	add_phase after-overload $((overload ? recovery_seconds : 0)) 0
 	add_phase splits "$splits" 0
 	add_phase locks "$locks" $((splits ? pause_seconds : 0))
 	add_phase lost-oracle "$lost_oracle" $((splits || locks ? pause_seconds : 0))
@@ -172,6 +176,7 @@ launch() {
 launch_node() {
 	local name=$1 verb=$2 port=$3
 	shift 3
+	nodes[$name]=$me:$port
 	launch "$name" "$binary" "$verb" --insecure --data "$work/$name" --listen "$bind:$port" --advertise "$me:$port" "$@"
 }
 
@@ -179,6 +184,7 @@ alive() { kill -0 "$1" 2>/dev/null; }
 
 clean_up() {
 	trap '' INT TERM
+	set +e # Nothing that fails here may cost the rest.
 	local name pid log logs
 	for name in "${!running[@]}"; do
 		kill -KILL "${running[$name]}" 2>/dev/null || true
@@ -193,17 +199,9 @@ clean_up() {
 			head -c "$half" "$log" && printf '\n[...]\n' && tail -c "$half" "$log"
 		else
 			cat "$log"
-		fi >"$out/${log##*/}"
+		fi | gzip >"$out/${log##*/}.gz"
 	done
-	local room=$((max_out_bytes - max_log_bytes - 1000)) file
-	for file in "$work"/keep/*; do
-		if (($(wc -c <"$file") > room)); then
-			say "left out ${file##*/}, for which there is no room"
-		else
-			room=$((room - $(wc -c <"$file")))
-			cp "$file" "$out"
-		fi
-	done
+	gzip -rq "$out/readings" || true
 	rm -rf "$work"
 }
 
@@ -282,7 +280,7 @@ launch_part() {
 	local name=$1 verb=$2
 	shift 2
 	launch "$name" "$binary" bench "$verb" --control "$control" --start "$start" --duration "${duration}s" --give-up "${give_up}s" \
-		--rate "$rate" --generators "$generators" --out "$work/$name.gz" "$@"
+		--rate "$rate" --generators "$generators" --out "$out/results/$name.gz" "$@"
 	parts+=("$name")
 }
 
@@ -306,6 +304,7 @@ start_parts() {
 		[[ ! $commit ]] || mischief+=(--commit "$commit")
 		((!stock)) || mischief+=(--stock)
 		((!peak)) || mischief+=(--surge "${window[2x-peak]}=$((2 * peak))" --surge "${window[3x-peak]}=$((3 * peak))")
+		((!overload)) || mischief+=(--surge "${window[overload]}=$((3 * rate / 2))")
 		((!splits || i != 0)) || mischief+=(--splits "${window[splits]}")
 		((!locks || i != generators - 1)) || mischief+=(--locks "${window[locks]}")
 		launch_part "load$i" load --index "$i" "${mischief[@]}"
@@ -315,16 +314,43 @@ start_parts() {
 # cpu_ticks prints this host's ticks so far: in all, idle, and stolen by its hypervisor.
 cpu_ticks() { awk '/^cpu / { print $2+$3+$4+$5+$6+$7+$8+$9, $5+$6, $9 }' /proc/stat; }
 
+# keep_readings writes down, every few seconds of the run, what the kernel has counted and the nodes' metrics.
+keep_readings() {
+	local second name every=$reading_seconds
+	[[ $role != control ]] || every=1
+	for ((second = 0; second <= duration; second += every)); do
+		sleep_until "$second"
+		{
+			echo "@ $second $(date +%s%3N)"
+			grep -hE '^(cpu |ctxt)' /proc/stat
+			grep -h : /proc/net/dev
+			cat /proc/diskstats
+			# Each process that has used a second of CPU: its id, name, and ticks as user and as system.
+			cat /proc/[0-9]*/stat 2>/dev/null | awk '$14 + $15 >= 100 { print "process", $1, $2, $14, $15 }'
+		} >>"$out/readings/host.txt" || true
+		for name in "${!nodes[@]}"; do
+			{
+				echo "@ $second $(date +%s%3N)"
+				web --max-time 2 "http://${nodes[$name]}/metrics" | grep -E '^(rangefeed_|process_(cpu|resident)|go_goroutines)'
+			} >>"$out/readings/$name.txt" &
+		done
+	done
+	wait
+}
+
 is_oracle() { [[ $role == control && $(web "http://$me:$control_port/metrics") == *$'\nrangefeed_control_oracle 1'* ]]; }
 
+# take_profile PHASE SECOND profiles from that second of the run on.
 take_profile() {
 	local port
+	((profile)) || return 0
+	sleep_until "$2"
 	if ((index == first_store)); then port=$store_port
 	elif ((index == first_capture)); then port=$capture_port
-	elif is_oracle; then port=$control_port
+	elif [[ $role == control && ! $frozen ]]; then port=$control_port
 	else return 0; fi
-	web "http://$me:$port/debug/pprof/goroutine?debug=1" | gzip >"$work/keep/$role-goroutines.txt.gz" || say "got no goroutines"
-	web --output "$work/keep/$role-cpu.pprof" "http://$me:$port/debug/pprof/profile?seconds=$profile_seconds" || say "got no profile"
+	web "http://$me:$port/debug/pprof/goroutine?debug=1" | gzip >"$out/$role-$1-goroutines.txt.gz" || say "got no goroutines"
+	web --output "$out/$role-$1-cpu.pprof" "http://$me:$port/debug/pprof/profile?seconds=$profile_seconds" || say "got no profile"
 }
 
 # freeze PHASE PATTERN stops this host's matching processes for the length of a phase.
@@ -341,26 +367,31 @@ freeze() {
 }
 
 play_phases() {
-	local name before
+	local name before after
 	sleep_until "${from[steady]}"
 	before=$(cpu_ticks)
 	sleep_until $((from[steady] + steady))
 	steady_ticks="$before $(cpu_ticks)"
-	((!profile)) || take_profile
+	take_profile steady $((from[steady] + steady))
 	if ((peak)); then
 		freeze freeze-one '^store0$'
 		freeze freeze-all '^store'
 	fi
+	((!overload)) || take_profile overload $((from[after-overload] - profile_seconds))
 	# Each node looks before any is frozen, or the successor would freeze too.
 	if ((lost_oracle)) && sleep_until $((from[lost-oracle] - 2)) && is_oracle; then
 		sleep_until "${from[lost-oracle]}"
 		kill -STOP "${running[control]}"
+		frozen=1
 	fi
 	if ((lost_rack)); then
 		sleep_until "${from[lost-rack]}"
 		for name in "${doomed[@]}"; do
 			kill -KILL "${running[$name]}" || true
 			unset "running[$name]"
+		done
+		for ((after = 2; after + profile_seconds <= lost_rack; after += 2 * profile_seconds)); do
+			take_profile "lost-rack+$after" $((from[lost-rack] + after))
 		done
 	fi
 	sleep_until "$duration"
@@ -369,7 +400,7 @@ play_phases() {
 send_results() {
 	local name crashed=()
 	for name in "${!running[@]}"; do
-		[[ " ${parts[*]} " == *" $name "* ]] || alive "${running[$name]}" || crashed+=("$name")
+		[[ " readings ${parts[*]} " == *" $name "* ]] || alive "${running[$name]}" || crashed+=("$name")
 	done
 	echo "$me $role $steady_ticks ${crashed[*]}" >"$work/host$index.txt"
 	send "$work/host$index.txt"
@@ -382,7 +413,7 @@ send_results() {
 	for name in "${parts[@]}"; do
 		while alive "${running[$name]}" && (($(date +%s) < results_due + 10)); do sleep 0.2; done
 		alive "${running[$name]}" || unset "running[$name]"
-		send "$work/$name.gz"
+		send "$out/results/$name.gz"
 	done
 }
 
@@ -403,11 +434,11 @@ report() {
 	local results=$work/gathered/results files name windows=() status=0
 	local wanted=$((generators + ${#consumers[@]} * partitions + 1 + ${#hosts[@]}))
 	until files=("$results"/*) && ((${#files[@]} >= wanted || $(date +%s) > results_due + 20)); do sleep 0.2; done
-	for name in warm-up steady profiled stalled catching-up "${overloads[@]}" "${overloads[@]/#/after-}" lost-oracle lost-rack; do # The generators name the other windows.
+	for name in warm-up steady profiled stalled catching-up overload after-overload "${overloads[@]}" "${overloads[@]/#/after-}" lost-oracle lost-rack; do # The generators name the other windows.
 		[[ ! ${window[$name]-} ]] || windows+=(--window "$name=${window[$name]}")
 	done
 	{
-		"$binary" bench merge "$results"/*.gz "${windows[@]}" --json --plot "$work/keep/lag.svg" 2>&1 >"$work/report.json" \
+		"$binary" bench merge "$results"/*.gz "${windows[@]}" --json --plot "$out/lag.svg" 2>&1 >"$work/report.json" \
 			--cluster "$stores stores in $racks racks, $ranges ranges, $((2 * shards)) capture nodes, $generators generators, ${#hosts[@]} hosts" || status=$?
 		echo
 		describe_hosts "$results"/host*.txt
@@ -415,10 +446,10 @@ report() {
 			[[ -e $results/$name.gz ]] || { echo "MISSING: the results of $name"; status=1; }
 		done
 		((${#files[@]} >= wanted)) || echo "MISSING: $((wanted - ${#files[@]})) of $wanted files never arrived"
-	} >"$work/keep/summary.txt"
-	gzip <"$work/report.json" >"$work/keep/report.json.gz"
-	cat "$work/keep/summary.txt"
-	! grep -q ^CRASHED "$work/keep/summary.txt" && ((status == 0))
+	} >"$out/summary.txt"
+	gzip <"$work/report.json" >"$out/report.json.gz"
+	cat "$out/summary.txt"
+	! grep -q ^CRASHED "$out/summary.txt" && ((status == 0))
 }
 
 # The nodes must serve until the last consumer is done, which is when the reporter goes away.
@@ -453,11 +484,12 @@ main() {
 	[[ $me != 127.* ]] || bind=$me # Loopback addresses stand for hosts on one machine.
 
 	shopt -s nullglob
-	declare -gA running=()
-	parts=() doomed=()
-	mkdir -p "$data" "$out"
+	declare -gA running=() nodes=()
+	parts=() doomed=() frozen=''
+	[[ ! -e $out/results ]] || die "$out has the results of another run; move them, or give another --out"
+	mkdir -p "$data" "$out/results" "$out/readings"
 	work=$(mktemp -d "$data/bench.XXXXXX")
-	mkdir "$work/logs" "$work/keep" "$work/gathered"
+	mkdir "$work/logs" "$work/gathered"
 	trap clean_up EXIT
 	trap 'exit 130' INT TERM
 
@@ -467,6 +499,7 @@ main() {
 	[[ $me != "$reporter" ]] || say "set up in $SECONDS s; the load starts at $(date -d "@$start" +%T) and lasts $duration s"
 	results_due=$((start + duration + grace_seconds + give_up))
 	start_parts
+	launch readings keep_readings
 	play_phases
 	send_results
 	if [[ $me == "$reporter" ]]; then report; else await_end; fi

@@ -196,6 +196,9 @@ func printReport(cmd *cobra.Command, report *result.Report, asJSON bool, svgFile
 	if behind := report.Check.Behind; len(behind) > 0 {
 		err = errors.Join(err, fmt.Errorf("some commits were never covered by a checkpoint: %s", behind[0]))
 	}
+	if cut := report.Check.CutShort; len(cut) > 0 {
+		err = errors.Join(err, fmt.Errorf("the history is incomplete, since the records of generators %v end early or are missing", cut))
+	}
 	if n := report.Check.Unfinished; n > 0 {
 		err = errors.Join(err, fmt.Errorf("%d transactions never ended", n))
 	}

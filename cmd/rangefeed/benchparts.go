@@ -18,9 +18,13 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/bench"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const examplePlan = "--control $CONTROL --start $START --duration 5m --rate 250000 --generators 32"
+
+// draftInterval is how much of its record a generator loses if it is killed.
+const draftInterval = 10 * time.Second
 
 func init() {
 	for _, verb := range []func() *cobra.Command{newBenchPrepare, newBenchLoad, newBenchConsume, newBenchWatch, newBenchGather, newBenchMerge, newBenchPlot} {
@@ -89,13 +93,13 @@ func (p *partFlags) play(cmd *cobra.Command, jobs ...partJob) error {
 		return usageErrorf("--rate, --duration, --generators and --give-up must be above 0")
 	}
 	debug.SetGCPercent(benchGCPercent)
-	out, err := os.Create(p.out) // A bad path should not show only after the run.
+	s, err := bench.Join(cmd.Context(), p.target, p.plan)
 	if err != nil {
 		return err
 	}
-	s, err := bench.Join(cmd.Context(), p.target, p.plan)
-	if err != nil {
-		return errors.Join(err, out.Close())
+	if err := s.Draft().Save(p.out); err != nil { // A bad path should not show only after the run.
+		s.Finish()
+		return err
 	}
 	s.GiveUpAfter(p.giveUp)
 	for _, do := range p.setUp {
@@ -107,7 +111,16 @@ func (p *partFlags) play(cmd *cobra.Command, jobs ...partJob) error {
 	for _, job := range jobs {
 		group.Go(func() error { return job(s, ctx) })
 	}
-	return errors.Join(group.Wait(), s.Finish().Write(out), out.Close())
+	var drafts errgroup.Group // They end with the jobs, which cancel ctx.
+	drafts.Go(func() error {
+		for sleep.For(ctx, draftInterval) {
+			if err := s.Draft().Save(p.out); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return errors.Join(group.Wait(), drafts.Wait(), s.Finish().Save(p.out))
 }
 
 // parseWindow reads FROM-TO, both counted from the start of the run.

@@ -23,6 +23,10 @@ func (n *Node) registerMetrics(role string) {
 	for _, reason := range []string{refusedCertificate, refusedRole, refusedOrigin, refusedLimit} {
 		n.refused.WithLabelValues(reason)
 	}
+	n.stalls = metrics.NewHistogram(prometheus.HistogramOpts{
+		Name: "rangefeed_node_stall_seconds", Help: "How late the node woke, at random moments. Other programs, a hypervisor or its own load took that time.",
+		Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
+	})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rangefeed_node_connections", Help: "Open connections to this node.",
 	}, func() float64 { return float64(n.limiter.open()) })

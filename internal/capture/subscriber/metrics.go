@@ -15,6 +15,8 @@ const longWait = 100 * time.Millisecond
 
 type metrics struct {
 	waits, longWaits             *prometheus.CounterVec
+	behind                       *prometheus.HistogramVec
+	usualWaits                   *prometheus.SummaryVec
 	streams                      prometheus.Gauge
 	frames, bytes, subscriptions prometheus.Counter
 }
@@ -30,6 +32,13 @@ func newMetrics() *metrics {
 		longWaits: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "rangefeed_capture_checkpoint_long_wait_seconds_total", Help: "Waits of 100 ms or more between checkpoints, by their longest step and their store.",
 		}, []string{"step", "store"}),
+		behind: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "rangefeed_capture_stores_behind_seconds", Help: "How far behind the newest watermark a share of the stores is at most, at random moments.",
+			Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
+		}, []string{"share"}),
+		usualWaits: prometheus.NewSummaryVec(prometheus.SummaryOpts{
+			Name: "rangefeed_capture_usual_store_wait_seconds", Help: "What a watermark waited for, on average over the quickest nine stores in ten.",
+		}, []string{"step"}),
 		streams:       prometheus.NewGauge(prometheus.GaugeOpts{Name: "rangefeed_capture_store_streams", Help: "Open streams from stores."}),
 		frames:        counter("rangefeed_capture_stream_frames_total", "Frames received from stores."),
 		bytes:         counter("rangefeed_capture_stream_change_bytes_total", "Bytes of changes received from stores, duplicates included."),
@@ -42,7 +51,7 @@ func (m *metrics) register(r prometheus.Registerer) (unregister func()) {
 	if r == nil {
 		return func() {}
 	}
-	all := []prometheus.Collector{m.streams, m.frames, m.bytes, m.subscriptions, m.waits, m.longWaits}
+	all := []prometheus.Collector{m.streams, m.frames, m.bytes, m.subscriptions, m.waits, m.longWaits, m.behind, m.usualWaits}
 	r.MustRegister(all...)
 	return func() {
 		for _, c := range all {

@@ -100,10 +100,12 @@ func (s *Session) writerOn(db driver, generator int, how Writing) *writer {
 	if how.Stock {
 		maxOpen = maxOpenStockTxns
 	}
-	return &writer{
+	w := &writer{
 		session: s, maxOpen: maxOpen, how: how, db: db, openSince: map[timestamp.TS]int{},
 		record: result.Writer{Generator: generator, Ledger: result.NewLedger(s.plan)},
 	}
+	s.record(func(*result.Part) { s.writers = append(s.writers, w) })
+	return w
 }
 
 // trackLocked counts t as open, and sets its Done to enter its outcome in the
@@ -141,10 +143,10 @@ func (w *writer) finish(ctx context.Context) {
 	defer cancel()
 	err := w.db.Drain(ctx)
 	stats := w.db.Stats()
-	w.record.Messages, w.record.Sequenced = stats.Messages, stats.Sequenced
 	w.db.Close()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.record.Messages, w.record.Sequenced = stats.Messages, stats.Sequenced
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		w.record.Problem = err.Error()
 	}

@@ -44,6 +44,12 @@ func TestTheScriptRunsABenchmarkOnSeveralHostsAndCleansUp(t *testing.T) {
 		t.Errorf("it left %v: %v", left, err)
 	}
 
+	for _, kept := range []string{hosts[5] + "/results/load0.gz", hosts[4] + "/results/billing.gz", hosts[2] + "/readings/store0.txt.gz", hosts[0] + "/readings/host.txt.gz"} {
+		if info, err := os.Stat(filepath.Join(out, kept)); err != nil || info.Size() < 200 {
+			t.Errorf("%s was not kept: %v", kept, err)
+		}
+	}
+
 	f, err := os.Open(filepath.Join(out, hosts[4], "report.json.gz"))
 	if err != nil {
 		t.Fatal(err)

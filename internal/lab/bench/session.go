@@ -81,6 +81,7 @@ type Session struct {
 	stopProbes func()
 	mu         sync.Mutex
 	part       result.Part
+	writers    []*writer // For drafts.
 }
 
 // Join connects to the cluster and sets the session's clock by the oracle's, so

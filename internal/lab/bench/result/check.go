@@ -31,15 +31,22 @@ type Verdict struct {
 	// Unfinished counts the transactions whose outcome the writers never learnt.
 	// The history is checked only up to when the first of them began.
 	Unfinished int `json:"unfinished,omitempty"`
+	// CutShort lists the generators whose record is a draft, or is missing. From where the first of them
+	// ends, the check is only that all which was recorded has arrived, and the rates lack their share.
+	CutShort []int `json:"cut_short,omitempty"`
 }
 
 // check compares each consumer's account with the writers'.
 func check(plan Plan, writers []*Writer, consumers [][]piece) (Verdict, error) {
 	written := NewLedger(plan)
 	certain, unfinished := timestamp.Max, 0
+	var cutShort []int
 	for _, w := range writers {
 		written.Absorb(w.Ledger)
-		if w.Unfinished > 0 {
+		if w.Draft {
+			cutShort = append(cutShort, w.Generator)
+		}
+		if w.Unfinished > 0 || w.Draft {
 			certain, unfinished = min(certain, w.CertainUpTo), unfinished+w.Unfinished
 		}
 	}
@@ -47,6 +54,7 @@ func check(plan Plan, writers []*Writer, consumers [][]piece) (Verdict, error) {
 		slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(a.TS, b.TS) })
 	}
 	v := Verdict{Changes: written.Count(), Intervals: len(written.Intervals), Keys: len(written.Histories), Consumers: len(consumers), Unfinished: unfinished}
+	v.CutShort = slices.Compact(slices.Sorted(slices.Values(cutShort)))
 	for _, pieces := range consumers {
 		name, covered, problem := pieces[0].Name, timestamp.Max, "it stopped too soon"
 		read := NewLedger(plan)
@@ -79,15 +87,13 @@ func (c comparison) owed(table byte) bool { return c.table == "" || c.table[0] =
 
 func (c comparison) intervals() string {
 	for _, second := range keysOfBoth(c.written.Intervals, c.read.Intervals) {
-		if second >= c.certain.Time().Unix() {
-			break
-		}
+		certain := second < c.certain.Time().Unix()
 		for _, t := range slices.Concat(c.written.Intervals[second], c.read.Intervals[second]) {
 			want, got := Total{Table: t.Table}, c.read.total(second, t.Table)
 			if c.owed(t.Table) {
 				want = c.written.total(second, t.Table)
 			}
-			if got == want || want.Last > c.covered && got.Count < want.Count {
+			if got == want || want.Last > c.covered && got.Count < want.Count || !certain && (got.Count > want.Count || want.Last > c.covered) {
 				continue
 			}
 			promise := "nothing else"
@@ -120,8 +126,10 @@ func (c comparison) histories() string {
 				return fmt.Sprintf("complete: %q at %s arrived with other bytes than were written", key, v.TS)
 			}
 		}
-		if len(got) < len(want) && want[len(got)].TS <= min(c.covered, c.certain) {
-			return fmt.Sprintf("a checkpoint is complete: checkpoint %s came without %q at %s", c.covered, key, want[len(got)].TS)
+		for i, v := range want {
+			if v.TS <= c.covered && !slices.Contains(got[min(i, len(got)):], v) {
+				return fmt.Sprintf("a checkpoint is complete: checkpoint %s came without %q at %s", c.covered, key, v.TS)
+			}
 		}
 	}
 	return ""

@@ -93,8 +93,8 @@ func assemble(parts []*Part) (*run, [][]piece, error) {
 		return nil, nil, errors.New("there are no results to merge")
 	}
 	plan := parts[0].Plan
-	if plan.Seconds < 1 || plan.Seconds > maxSeconds {
-		return nil, nil, fmt.Errorf("a run cannot last %d seconds", plan.Seconds)
+	if plan.Seconds < 1 || plan.Seconds > maxSeconds || plan.Generators > maxGenerators {
+		return nil, nil, fmt.Errorf("a run cannot last %d seconds and have %d generators", plan.Seconds, plan.Generators)
 	}
 	r := &run{plan: plan, parts: parts, tallies: make([]Tally, plan.Seconds), latency: make(samples, plan.Seconds)}
 	byName, generators := map[string][]piece{}, map[int]int{}
@@ -118,8 +118,10 @@ func assemble(parts []*Part) (*run, [][]piece, error) {
 		}
 	}
 	for i := range plan.Generators {
-		if generators[i] != 1 {
-			return nil, nil, fmt.Errorf("there are %d results of generator %d/%d; the check needs exactly one of each", generators[i], i, plan.Generators)
+		if generators[i] > 1 {
+			return nil, nil, fmt.Errorf("there are %d results of generator %d/%d; the check needs one of each", generators[i], i, plan.Generators)
+		} else if generators[i] == 0 {
+			r.writers = append(r.writers, &Writer{Generator: i, Ledger: NewLedger(plan), Draft: true})
 		}
 	}
 	var consumers [][]piece
@@ -161,9 +163,10 @@ func (r *run) measure(pieces []piece) (*measured, error) {
 				var lag, delivery Micros
 				arrived := false
 				for i, p := range pieces {
-					lag = max(lag, p.lag(ack, skews[i]))
+					skew := skews[i].at(ack.At)
+					lag, r.maxSkew = max(lag, p.lag(ack, skew)), max(r.maxSkew, skew)
 					if at, ok := arrivals[i][ack.TS]; ok {
-						arrived, delivery = true, max(delivery, at-ack.At+skews[i])
+						arrived, delivery = true, max(delivery, at-ack.At+skew)
 					}
 				}
 				m.lag.add(ack.At, lag)
@@ -182,16 +185,15 @@ func (r *run) measure(pieces []piece) (*measured, error) {
 	return m, nil
 }
 
-func (r *run) skews(from *Part, pieces []piece) (skews []Micros, err error) {
-	skews = make([]Micros, len(pieces))
+func (r *run) skews(from *Part, pieces []piece) (skews []skew, err error) {
+	skews = make([]skew, len(pieces))
 	for i, p := range pieces {
 		if p.part == from || len(from.Writers) == 0 {
 			continue
 		}
-		if skews[i], err = skew(from.Probes, p.part.Probes, r.plan.Seconds); err != nil {
+		if skews[i], err = skewOf(from.Probes, p.part.Probes, r.plan.Seconds); err != nil {
 			return nil, err
 		}
-		r.maxSkew = max(r.maxSkew, skews[i])
 	}
 	return skews, nil
 }

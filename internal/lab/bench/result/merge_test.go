@@ -324,12 +324,59 @@ func TestPartsMustBeOneWholeRun(t *testing.T) {
 	for want, parts := range map[string][]*Part{
 		"different runs":         {writerPart(nil), other},
 		"2 results of generator": {writerPart(nil), writerPart(nil)},
-		"0 results of generator": {{Plan: testPlan, Probes: probes(1, exact)}},
 		"3 are open":             {unfinished},
 	} {
 		if _, err := Merge(parts, nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestARecordThatIsMissingOrEndsEarlyLeavesMarkedFiguresAndHidesNoLoss(t *testing.T) {
+	commits, feed := history()
+	plan := testPlan
+	plan.Generators = 2
+	merge := func(feed []event, draft bool) (*Report, error) {
+		var even, odd []change.Change
+		for i := 0; i < len(commits); i += 2 {
+			even, odd = append(even, commits[i]), append(odd, commits[i+1])
+		}
+		parts := []*Part{writerPart(even), writerPart(odd[:1000])}
+		parts[0].Plan, parts[0].Consumers = plan, []*Consumer{consume("c", feed, true, exact)}
+		w := parts[1].Writers[0]
+		parts[1].Plan, w.Generator, w.Draft, w.CertainUpTo = plan, 1, true, odd[999].TS
+		if !draft {
+			parts = parts[:1]
+		}
+		return Merge(parts, nil)
+	}
+	without := func(commit int) []event {
+		return slices.DeleteFunc(slices.Clone(feed), func(e event) bool { return e.Key != nil && e.TS == commits[commit].TS })
+	}
+	for _, draft := range []bool{false, true} {
+		r, err := merge(feed, draft)
+		if err != nil || !slices.Equal(r.Check.CutShort, []int{1}) || !strings.Contains(r.String(), "INCOMPLETE") || r.Windows[0].Lag.P50 == 0 {
+			t.Fatalf("draft %v: %v, %v", draft, r, err)
+		}
+		if _, err := merge(without(7000), draft); err == nil {
+			t.Errorf("draft %v: the loss of a commit that the other generator recorded went unnoticed", draft)
+		}
+	}
+	if _, err := merge(without(501), true); err == nil {
+		t.Error("the loss of a commit that the draft has went unnoticed")
+	}
+}
+
+func TestSlowProbesAddDoubtOnlyAsFarAsClocksCanDrift(t *testing.T) {
+	slow := probes(1, exact)
+	for i := range slow {
+		if slow[i].Sent > 20*Second {
+			slow[i].Received += 300 * ms
+		}
+	}
+	s, err := skewOf(slow, probes(2, exact), 40)
+	if err != nil || s.at(10*Second) > 8*ms || s.at(39*Second) > 18*ms || slices.Min(s) < 0 {
+		t.Errorf("got %v, %v", s, err)
 	}
 }
 

@@ -2,18 +2,20 @@
 //
 // Each process records a Part, on a clock of its own. Merge first checks that
 // every consumer received exactly what the writers committed, and yields no
-// figures otherwise. Wherever clocks or sampling leave room for doubt, it
+// figures otherwise. Where a record is lacking, its figures are marked so. Wherever clocks or sampling leave room for doubt, it
 // takes the side that makes the lag longer.
 //
 // The package reads no clock and uses no network.
 package result
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/bits"
+	"os"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
@@ -24,6 +26,7 @@ const (
 	formatVersion = 1
 	maxPartBytes  = 1 << 30
 	maxSeconds    = 7 * 24 * 3600
+	maxGenerators = 10_000
 	sampledWrites = 8000 // About so many writes of a run are to keys whose whole history is kept.
 )
 
@@ -94,6 +97,8 @@ type Writer struct {
 	// on the cluster. Any of them may have committed, but only above CertainUpTo.
 	Unfinished  int
 	CertainUpTo timestamp.TS
+	// Draft marks a record that was saved amid the run. The writer went on to commit more, above CertainUpTo.
+	Draft bool
 }
 
 // A Tally counts transactions. Committed and Changes go by the time of the
@@ -210,6 +215,18 @@ func (p *Part) Write(w io.Writer) error {
 		return err
 	}
 	return z.Close()
+}
+
+// Save replaces a file with the part, so that the file is whole whenever the process may end.
+func (p *Part) Save(path string) error {
+	var encoded bytes.Buffer
+	if err := p.Write(&encoded); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", encoded.Bytes(), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 // ReadPart decodes what Write wrote.

@@ -52,6 +52,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "Protocol  %s commits were sequenced\n", count(int(r.Sequenced)))
 	}
 	switch v := r.Check; {
+	case len(v.CutShort) > 0:
+		fmt.Fprintf(&b, "History   INCOMPLETE: the records of generators %v end early or are missing. All that was recorded has arrived, but nothing shows that the rest is right, and the rates lack it. %s\n",
+			v.CutShort, strings.Join(v.Behind, "; "))
 	case v.Unfinished > 0:
 		fmt.Fprintf(&b, "History   INCOMPLETE: %s transactions never ended, and only what came before them is checked. %s\n", count(v.Unfinished), strings.Join(v.Behind, "; "))
 	case v.Consumers == 0:
