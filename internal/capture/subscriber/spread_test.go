@@ -13,9 +13,9 @@ func TestTheSpreadTellsTheFewThatAreBehindFromTheRest(t *testing.T) {
 	if _, ok := c.spread(); ok {
 		t.Error("there is a spread of no stores")
 	}
-	for i, behind := range []time.Duration{7, 0, 1, 2, 900, 3, 4, 5, 6, 8} {
-		s := &stream{store: uint64(i), claims: map[uint64]*claim{1: {}}, watermark: timestamp.At(newest.Add(-behind * ms))}
-		s.steps[pb.Wait_WAIT_LOCK] = 9 * behind * ms
+	for i, behind := range []time.Duration{7 * ms, 0, ms, 2 * ms, 900 * ms, 3 * ms, 4 * ms, 5 * ms, 6 * ms, 8 * ms} {
+		s := &stream{store: uint64(i), claims: map[uint64]*claim{1: {}}, watermark: timestamp.At(newest.Add(-behind))}
+		s.steps[pb.Wait_WAIT_LOCK] = 9 * behind
 		c.streams[s.store] = s
 	}
 	c.streams[99] = &stream{store: 99, watermark: 1} // It leads nothing, so it holds nothing.
