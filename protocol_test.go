@@ -47,6 +47,9 @@ var early = map[string]string{
 	"PeerStats.needed":         "a commit passes for settled although an accepted copy of a store may lack it",
 	"SinkReport.discards":      "a restored ledger is accepted with other discards than it had",
 	"SinksRecord.deleted":      "a restored ledger whose name was deleted is accepted without its discards",
+
+	"TimestampsResponse.gap_after": "see TimestampsResponse.gap_end",
+	"TimestampsResponse.gap_end":   "a store that has yet to hear of version 4 takes two-phase locks that the log of decisions passes",
 }
 
 // protocol returns the members of each message, enum and service, with their numbers.

@@ -36,7 +36,7 @@ func (s *server) takeBeat(ctx context.Context) (*pb.TimestampsResponse, error) {
 	}
 	unchecked := !s.cold.isOver() // Before the timestamp is taken.
 	ts, err := s.oracle.NextForBeat(ctx)
-	return &pb.TimestampsResponse{Last: uint64(ts), ClusterId: s.quorum.ClusterID(), Unchecked: unchecked}, err
+	return s.oracle.Gap().Name(&pb.TimestampsResponse{Last: uint64(ts), ClusterId: s.quorum.ClusterID(), Unchecked: unchecked}), err
 }
 
 // beatService gives the stores their fences.

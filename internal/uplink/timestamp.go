@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/hedge"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -116,5 +117,23 @@ func (l *Link) accept(from *control, reply *pb.TimestampsResponse) (timestamp.TS
 	if reply.GetUnchecked() {
 		l.noteUnchecked(reply.Last)
 	}
-	return timestamp.TS(reply.GetLast()), l.memory.hear(&pb.Memory{ClusterId: reply.GetClusterId(), Timestamp: reply.GetLast()})
+	err := l.memory.hear(&pb.Memory{ClusterId: reply.GetClusterId(), Timestamp: reply.GetLast()})
+	if err == nil {
+		l.noteGap(sequence.GapOf(reply))
+	}
+	return timestamp.TS(reply.GetLast()), err
+}
+
+// Gap returns the latest gap in the log of decisions that has come with a timestamp.
+func (l *Link) Gap() (gap sequence.Gap) {
+	if latest := l.gap.Load(); latest != nil {
+		gap = *latest
+	}
+	return gap
+}
+
+func (l *Link) noteGap(gap sequence.Gap) {
+	for known := l.gap.Load(); known == nil || known.End < gap.End; known = l.gap.Load() {
+		l.gap.CompareAndSwap(known, &gap)
+	}
 }

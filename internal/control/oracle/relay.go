@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -30,6 +31,7 @@ type relay struct {
 	ctx    context.Context // Ends when the holder changes, and with it every stream.
 	cancel context.CancelFunc
 	idle   []relayStream
+	gap    sequence.Gap // The latest that any oracle has named.
 }
 
 type relayStream struct {
@@ -88,6 +90,7 @@ func (o *Oracle) forward(ctx context.Context, count uint32) (timestamp.TS, error
 	} else {
 		s.close()
 	}
+	r.gap = r.gap.Later(sequence.GapOf(reply))
 	ts := timestamp.TS(reply.GetLast())
 	return ts, cmp.Or(err, checkFinal(ctx, ts, timestamp.TS(reply.GetFinal())))
 }

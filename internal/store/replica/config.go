@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/push"
@@ -107,7 +108,9 @@ type Config struct {
 	Engine   engine.Engine
 	Env      Env
 	Observer Observer
-	Limits   Limits
+	// Gap returns the latest gap in the log of decisions, as of the last fence or later. It is nil where there is no log.
+	Gap    func() sequence.Gap
+	Limits Limits
 	// RecordStarts asks control to record incarnations, by store, and at last calls Host.StartsRecorded. It is
 	// bound by the rules of an Env. If it is nil, every start counts as recorded.
 	RecordStarts func(map[uint64]uint64)

@@ -121,6 +121,7 @@ func (h *Host) Fence(fence timestamp.TS) {
 	h.clock.OwnFence = max(h.clock.OwnFence, fence)
 	h.clock.Observe(fence)
 	h.clock.Fences++
+	h.watermarks.hearGap(fence)
 }
 
 // SetCeiling takes the ceiling of the latest timeline that the store has heard of. If that stays

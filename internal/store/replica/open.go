@@ -39,7 +39,7 @@ func assemble(cfg Config) *Host {
 	})
 	h.parting = parting.NewTracker(h.peers, cfg.Partings)
 	h.watermarks = &watermarks{
-		base: b, peers: h.peers, resolver: h.resolver, observer: cfg.Observer, replicas: h.replicas,
+		base: b, peers: h.peers, resolver: h.resolver, observer: cfg.Observer, replicas: h.replicas, gap: cfg.Gap,
 	}
 	h.pusher = push.New(h.watermarks.settled)
 	h.parts = parts.NewTracker(&b.clock, h.pusher.Ask)

@@ -56,6 +56,7 @@ func (ro *roles) takeOver(r *replica) {
 func (ro *roles) serve(r *replica, floor timestamp.TS) {
 	l := r.leader
 	l.serving, l.resolved = true, resolver.Range{Range: r.desc, Locks: r.table, InFlight: timestamp.Max, Frozen: r.frozen}
+	l.resolved.Inherit(ro.clock.HighestFence)
 	l.servingSince = ro.clock.Now
 	r.table.Lead(r.rangeID)
 	ro.watermarks.takeOverLocks(r)

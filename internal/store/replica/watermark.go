@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
@@ -25,6 +26,7 @@ type watermarks struct {
 	parts    *parts.Tracker
 	observer Observer
 	replicas *registry
+	gap      func() sequence.Gap
 
 	watermarkOwed bool // The latest fence has yielded none yet.
 	watermarkStep time.Duration

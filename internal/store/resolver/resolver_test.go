@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
@@ -29,10 +30,12 @@ type store struct {
 	now     time.Duration
 	pushAge time.Duration
 	ranges  uint64
+	// logsAfter is where the log of decisions begins.
+	logsAfter timestamp.TS
 }
 
 func newStore() *store {
-	s := &store{Resolver: New(), pushAge: pushAge, applier: txn.Applier{Engine: engine.NewMemory()}}
+	s := &store{Resolver: New(), pushAge: pushAge, logsAfter: timestamp.Max, applier: txn.Applier{Engine: engine.NewMemory()}}
 	s.probe.Fence = timestamp.TS(0).Add(time.Hour)
 	return s
 }
@@ -51,6 +54,7 @@ func (s *store) add(peer int) *Range {
 func (s *store) round() *pb.Watermark {
 	s.now += interval
 	s.probe = support.Probe{Round: s.probe.Round + 1, Fence: s.probe.Fence.Add(interval)}
+	s.HearGap(sequence.Gap{End: min(s.probe.Fence, s.logsAfter)}, s.probe.Fence)
 	for i := range s.links {
 		if !s.silent[i] {
 			s.links[i].Vouched = s.probe.Fence
