@@ -219,6 +219,9 @@ func Scenarios() []Scenario {
 			Name: "rack-loss-oracle", About: "the same, with the oracle in that rack", NeedsOwnCluster: true,
 			resize: rackOf3000Leaders, acts: rackLoss(silence(firstRack, theOracle)),
 		}, {
+			Name: "rack-killed", About: "the oracle goes silent and stays so; then a rack is killed, and is re-replicated", NeedsOwnCluster: true,
+			resize: rackOf3000Leaders, acts: []act{warmUp, before, {"oracle silent", 5, silence(theOracle)}, {"rack dead", 15, (*stage).killFirstRack}, {"re-replication", mainWindow, (*stage).awaitRepair}},
+		}, {
 			Name: "silent-store", About: "one store goes silent", NeedsOwnCluster: true,
 			resize: lasting(10), acts: disturbed(act{"store silent", mainWindow, silence(firstStore)}, act{"store returns", 10, (*stage).wake}),
 		}, {
