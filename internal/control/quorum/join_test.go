@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -104,9 +103,9 @@ func TestANewMemberThatHasNotCaughtUpNamesNoLeader(t *testing.T) {
 	wiped.stop()
 	check(t, others[0].Sync(bounded(t)))
 	for range 20 {
-		check(t, others[0].retry(bounded(t), func(ctx context.Context, s *etcdserver.EtcdServer) error {
+		check(t, others[0].retry(bounded(t), func(ctx context.Context, m *member) error {
 			key := []byte("large")
-			_, err := s.Put(ctx, &etcdserverpb.PutRequest{Key: key, Value: seal(key, make([]byte, 1<<20))})
+			_, err := m.Server.Put(ctx, &etcdserverpb.PutRequest{Key: key, Value: seal(key, make([]byte, 1<<20))})
 			return err
 		}))
 	}

@@ -77,8 +77,8 @@ func (q *Quorum) OutpacedBy() (peer string) {
 // MakeWay passes etcd's lead to a peer, if this node has it, and reports whether another node now leads.
 // It is more patient than StepDown, since a slow disk delays each message of the hand-over.
 func (q *Quorum) MakeWay(ctx context.Context, peer string) bool {
-	if s, err := q.server(); err == nil && q.Leads() {
-		_ = passLead(ctx, s, peer, passOnTimeout) // It is as good if the third node wins.
+	if m, err := q.servingMember(); err == nil && q.Leads() {
+		_ = passLead(ctx, m.Server, peer, passOnTimeout) // It is as good if the third node wins.
 	}
 	return q.HasLeader() && !q.Leads()
 }
