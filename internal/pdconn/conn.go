@@ -30,7 +30,6 @@ import (
 )
 
 const (
-	hedgeDelay      = 50 * time.Millisecond // How long the favourite node may take before the others are asked.
 	callTimeout     = 2 * time.Second
 	maxMessageBytes = 64 << 20
 	windowBytes     = 16 << 20
@@ -43,6 +42,8 @@ type Conn struct {
 	header    *pdpb.RequestHeader
 	failure   atomic.Pointer[error] // Of the favourite's last request for timestamps, unless one has been granted since.
 	demotion  demotion
+	usual     answerTime
+	list      storeList
 
 	mu      sync.Mutex
 	waiting []request
@@ -162,6 +163,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, req any, reply Reply) 
 	type answer struct {
 		node  int
 		reply Reply
+		took  time.Duration
 		err   error
 	}
 	answers := make(chan answer, len(c.nodes))
@@ -171,13 +173,15 @@ func (c *Conn) Invoke(ctx context.Context, method string, req any, reply Reply) 
 			a := answer{node: (first + asked) % len(c.nodes), reply: reflect.New(reflect.TypeOf(reply).Elem()).Interface().(Reply)}
 			node := c.nodes[a.node]
 			go func() {
+				began := time.Now()
 				a.err = node.Invoke(ctx, method, req, a.reply)
+				a.took = time.Since(began)
 				answers <- a
 			}()
 		}
 	}
 	askUpTo(1)
-	late := time.NewTimer(hedgeDelay)
+	late := time.NewTimer(c.usual.hedgeAfter())
 	defer late.Stop()
 	var err error
 	for failed := 0; failed < len(c.nodes); askUpTo(len(c.nodes)) {
@@ -186,6 +190,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, req any, reply Reply) 
 		case a := <-answers:
 			if err = refusal(a.reply, a.err); err == nil {
 				c.favourite.Store(int32(a.node))
+				c.usual.observe(a.took)
 				reflect.ValueOf(reply).Elem().Set(reflect.ValueOf(a.reply).Elem())
 				return nil
 			}

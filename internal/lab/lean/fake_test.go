@@ -92,8 +92,12 @@ func (f *fake) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.GetMe
 	return &pdpb.GetMembersResponse{}, nil
 }
 
-func (f *fake) GetStore(_ context.Context, r *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
-	return &pdpb.GetStoreResponse{Store: &metapb.Store{Address: f.addrs[r.GetStoreId()-1]}}, nil
+func (f *fake) GetAllStores(context.Context, *pdpb.GetAllStoresRequest) (*pdpb.GetAllStoresResponse, error) {
+	all := &pdpb.GetAllStoresResponse{}
+	for i, address := range f.addrs {
+		all.Stores = append(all.Stores, &metapb.Store{Id: uint64(i + 1), Address: address})
+	}
+	return all, nil
 }
 
 func (f *fake) ScanRegions(_ context.Context, r *pdpb.ScanRegionsRequest) (reply *pdpb.ScanRegionsResponse, _ error) {

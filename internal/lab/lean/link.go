@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/rangefeed/rangefeed/internal/pdconn"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -27,7 +27,8 @@ const (
 	callTimeout    = 3 * time.Second
 	maxCallTimeout = 30 * time.Second
 	connectTimeout = 2 * time.Second
-	reconnectPause = 50 * time.Millisecond
+	// A store is tried again after reconnectPause, and then ever less often. A lost zone is over a hundred stores.
+	reconnectPause, maxReconnectPause = 50 * time.Millisecond, 500 * time.Millisecond
 )
 
 // A link is the one stream to a store.
@@ -65,10 +66,15 @@ func (c *Client) linkTo(store uint64) *link {
 		l = &link{store: store, inFlight: map[uint64]*call{}}
 		c.links[store] = l
 		c.workers.Go(func() {
-			for c.ctx.Err() == nil {
+			for pause := reconnectPause; c.ctx.Err() == nil; pause = min(2*pause, maxReconnectPause) {
 				_ = c.converse(l) // However the stream ended, its calls go elsewhere.
-				c.locked(func() { c.linkBroke(l) })
-				time.Sleep(reconnectPause)
+				c.locked(func() {
+					if l.up() {
+						pause = reconnectPause
+					}
+					c.linkBroke(l)
+				})
+				sleep.For(c.ctx, pause)
 			}
 		})
 	}
@@ -168,11 +174,11 @@ func (c *Client) post(l *link, queue []*call) []*call {
 func (c *Client) converse(l *link) error {
 	ctx, hangUp := context.WithCancel(c.ctx)
 	defer hangUp()
-	var found pdpb.GetStoreResponse
-	if err := c.control.Invoke(ctx, "/pdpb.PD/GetStore", &pdpb.GetStoreRequest{Header: c.control.Header(), StoreId: l.store}, &found); err != nil {
+	store, err := c.control.Store(ctx, l.store)
+	if err != nil {
 		return err
 	}
-	conn, err := pdconn.Dial(found.GetStore().GetAddress(), c.cfg.TLS)
+	conn, err := pdconn.Dial(store.GetAddress(), c.cfg.TLS)
 	if err != nil {
 		return err
 	}
