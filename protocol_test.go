@@ -29,6 +29,19 @@ var gated = map[string]string{
 	"Control.SinkOrders":            "capture/serve/sink_records.go",
 	"Feed.SaveSinkRecords":          "capture/serve/sink_records.go",
 	"Feed.SinkOrders":               "capture/serve/sink_records.go",
+
+	// All of these follow from the setting of the log of decisions.
+	"OracleRecord.decision_log":     "control/decision_log.go",
+	"OracleRecord.segments":         "control/decision_log.go",
+	"Notice.decision_log":           "control/decision_log.go",
+	"SessionUp.serials":             "control/decision_log.go",
+	"SessionUp.serials_store":       "control/decision_log.go",
+	"SessionUp.serials_incarnation": "control/decision_log.go",
+	"SessionUp.questions":           "control/decision_log.go",
+	"SessionUp.guards":              "control/decision_log.go",
+	"SessionDown.guards":            "control/decision_log.go",
+	"SessionDown.verdicts":          "control/decision_log.go",
+	"PushResponse.Status.willing":   "control/decision_log.go",
 }
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.

@@ -21,11 +21,13 @@ func newBallots() ballots {
 
 func (t *ballots) bucket(hash uint64) **ballot { return &t.buckets[hash&uint64(len(t.buckets)-1)] }
 
+func (t *ballots) hash(name Name) uint64 { return maphash.Comparable(t.seed, name) }
+
 // prepare brings the votes' ballots into the cache. It returns the hashes of their names, which are valid until its next call.
 func (t *ballots) prepare(votes []Vote) []uint64 {
 	t.hashes = t.hashes[:0]
 	for i := range votes {
-		t.hashes = append(t.hashes, maphash.Comparable(t.seed, votes[i].Name))
+		t.hashes = append(t.hashes, t.hash(votes[i].Name))
 	}
 	var touched uint64
 	for _, hash := range t.hashes {

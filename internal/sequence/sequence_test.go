@@ -59,7 +59,9 @@ func part(start timestamp.TS, index, count int) Part {
 	return Part{Name{Start: start, Digest: [16]byte{1, 15: 2}}, uint8(index), uint8(count)}
 }
 
-func (w *world) vote(store int, p Part) { w.stores[store].Vote(p, w.stores[store].Mark(), p, w.now) }
+func (w *world) vote(store int, p Part) {
+	w.stores[store].Vote(Vote{Part: p, Mark: w.stores[store].Mark()}, p, w.now)
+}
 
 func (w *world) flush(i int) {
 	if m := w.stores[i].Flush(w.stores[i].heard, w.now); m != nil {
@@ -208,7 +210,7 @@ func TestAStampWaitsForARoundThatBeganAfterAPartArrived(t *testing.T) {
 	mark := w.stores[0].Mark()
 	turn()
 	w.confirmed = w.round // While the early part is being locked.
-	w.stores[0].Vote(early, mark, early, w.now)
+	w.stores[0].Vote(Vote{Part: early, Mark: mark}, early, w.now)
 	w.vote(0, late)
 	turn()
 	w.expect(0, early, "stamped")

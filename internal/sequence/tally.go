@@ -19,6 +19,7 @@ const (
 type voter struct {
 	seat   *seat
 	ticket uint64
+	serial uint64
 }
 
 // A ballot is the votes of one transaction.
@@ -34,8 +35,8 @@ type ballot struct {
 	round uint64
 	began time.Duration
 
-	dropped, closed bool
-	room            [3]voter
+	dropped, closed, logged bool
+	room                    [3]voter
 }
 
 // A tally counts votes, and forgets a transaction once it has heard all its parts.
@@ -52,14 +53,14 @@ type tally struct {
 func (t *tally) add(from voter, v *Vote, hash uint64, floor timestamp.TS, round uint64, now time.Duration) *ballot {
 	b := t.open.find(v.Name, hash)
 	if b == nil {
-		b = &ballot{hash: hash, name: v.Name, count: v.Count, floor: v.Start, round: round, began: now}
+		b = &ballot{hash: hash, name: v.Name, count: v.Count, floor: v.Start, round: round, began: now, logged: v.Serial != 0}
 		if b.voters = b.room[:0]; v.Count > 1 {
 			t.open.insert(b)
 			t.young = append(t.young, b)
 		}
 	}
 	b.voters = append(b.voters, from)
-	if b.dropped || v.Against || v.Count != b.count || b.heard&(1<<v.Index) != 0 {
+	if b.dropped || v.Against || v.Count != b.count || b.heard&(1<<v.Index) != 0 || b.logged != (v.Serial != 0) {
 		b.drop()
 	}
 	b.heard, b.floor, b.round = b.heard|1<<v.Index, max(b.floor, floor), min(b.round, round)

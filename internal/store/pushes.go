@@ -48,7 +48,7 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 	response, err := s.pushAnyWay(ctx, call.Store, req)
 	answers := make([]txn.Status, len(response.GetStatuses()))
 	for i, a := range response.GetStatuses() {
-		answers[i] = txn.Status{MinCommit: timestamp.TS(a.MinCommit), Decided: a.Decided, Commit: timestamp.TS(a.Commit), Held: a.Held}
+		answers[i] = txn.Status{MinCommit: timestamp.TS(a.MinCommit), Decided: a.Decided, Commit: timestamp.TS(a.Commit), Held: a.Held, Willing: a.Willing}
 	}
 	return answers, err
 }
@@ -68,7 +68,7 @@ func (s *store) answerPushes(ctx context.Context, req *pb.PushRequest) (*pb.Push
 	answers, err := s.push(ctx, pushes)
 	response := &pb.PushResponse{Statuses: make([]*pb.PushResponse_Status, len(answers))}
 	for i, a := range answers {
-		response.Statuses[i] = &pb.PushResponse_Status{MinCommit: uint64(a.MinCommit), Decided: a.Decided, Commit: uint64(a.Commit), Held: a.Held}
+		response.Statuses[i] = &pb.PushResponse_Status{MinCommit: uint64(a.MinCommit), Decided: a.Decided, Commit: uint64(a.Commit), Held: a.Held, Willing: a.Willing}
 	}
 	return response, err
 }

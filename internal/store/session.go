@@ -3,10 +3,12 @@ package store
 import (
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // sequenceForever keeps a session with the oracle open.
 func (s *store) sequenceForever() {
+	s.wg.Go(s.followDecisionLog)
 	for s.ctx.Err() == nil {
 		for session := s.link.OpenSession(s.ctx, true, nil); session != nil; {
 			session = s.runSession(session)
@@ -29,4 +31,15 @@ func (s *store) runSession(session *uplink.Session) *uplink.Session {
 	session.Run(func(m *sequence.Down) { s.do(func() { s.host.Sequenced(session, m) }) })
 	s.do(func() { s.host.CloseSession(session) })
 	return <-direct
+}
+
+// followDecisionLog tells the host which parts are logged.
+func (s *store) followDecisionLog() {
+	var told *pb.DecisionLog
+	s.link.Watch(s.ctx, func(view *uplink.View) {
+		if view.DecisionLog != told {
+			told = view.DecisionLog
+			s.do(func() { s.host.SetDecisionLog(view.DecisionLog) })
+		}
+	})
 }

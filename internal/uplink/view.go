@@ -33,6 +33,8 @@ type View struct {
 	Lineage timeline.Lineage
 	// Secret is empty unless nodes have certificates.
 	Secret timeline.Secret
+	// DecisionLog is nil until the log of decisions is first switched on. Its getters allow for that.
+	DecisionLog *pb.DecisionLog
 }
 
 // NeverReturns reports whether a store is gone, or has been written off while ranges still name it.
@@ -105,7 +107,10 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 	next := *old
 	next.ClusterID, next.Timelines = n.ClusterId, timelines
 	if timelines.Current() != old.Timelines.Current() {
-		next.Lineage.Lineage = n.Lineage
+		next.Lineage.Lineage, next.DecisionLog = n.Lineage, nil // A restore may have set its revision back.
+	}
+	if n.DecisionLog.GetRevision() > next.DecisionLog.GetRevision() && timeline.Chain(n.Timelines).Current() == timelines.Current() {
+		next.DecisionLog, news = n.DecisionLog, true
 	}
 	next.Horizon = max(old.Horizon, timestamp.TS(n.Horizon))
 	next.FirstRange = cmp.Or(old.FirstRange, n.FirstRange)

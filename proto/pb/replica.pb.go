@@ -1193,7 +1193,9 @@ type PushResponse_Status struct {
 	Decided bool   `protobuf:"varint,2,opt,name=decided,proto3" json:"decided,omitempty"`
 	Commit  uint64 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The sender's owner has locked the primary. Only a question is told so.
-	Held          bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// A logged anchor has a stamp from the log, and commits if all others have. Only a question is told so.
+	Willing       bool `protobuf:"varint,5,opt,name=willing,proto3" json:"willing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1256,6 +1258,13 @@ func (x *PushResponse_Status) GetHeld() bool {
 	return false
 }
 
+func (x *PushResponse_Status) GetWilling() bool {
+	if x != nil {
+		return x.Willing
+	}
+	return false
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
@@ -1302,15 +1311,16 @@ const file_replica_proto_rawDesc = "" +
 	"\falive_millis\x18\b \x01(\rR\valiveMillis\x12\x16\n" +
 	"\x06digest\x18\t \x01(\fR\x06digest\x12\x1a\n" +
 	"\bquestion\x18\n" +
-	" \x01(\bR\bquestionJ\x04\b\x01\x10\x02\"\xc2\x01\n" +
+	" \x01(\bR\bquestionJ\x04\b\x01\x10\x02\"\xdd\x01\n" +
 	"\fPushResponse\x12=\n" +
-	"\bstatuses\x18\x02 \x03(\v2!.rangefeed.v1.PushResponse.StatusR\bstatuses\x1am\n" +
+	"\bstatuses\x18\x02 \x03(\v2!.rangefeed.v1.PushResponse.StatusR\bstatuses\x1a\x87\x01\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"min_commit\x18\x01 \x01(\x04R\tminCommit\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\bR\x04heldJ\x04\b\x01\x10\x02\"\xf2\x02\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\x12\x18\n" +
+	"\awilling\x18\x05 \x01(\bR\awillingJ\x04\b\x01\x10\x02\"\xf2\x02\n" +
 	"\n" +
 	"RangeImage\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05range\x12\x14\n" +

@@ -32,8 +32,16 @@ type SessionUp struct {
 	Mark      uint64 `protobuf:"varint,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	Floor     uint64 `protobuf:"fixed64,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Each vote is four words, so that the oracle decodes it without an allocation. They are its start, the first 128 bits of
-	// the transaction's digest, and, from the lowest byte up: its index, its count, 1 if it is against, and how far its mark is below the message's.
-	Votes         []uint64 `protobuf:"fixed64,7,rep,packed,name=votes,proto3" json:"votes,omitempty"`
+	// the transaction's digest, and, from the lowest byte up: its index, its count, its flags, and how far its mark is below the message's.
+	// The flags are 1 if it is against, and 2 if it is logged.
+	Votes []uint64 `protobuf:"fixed64,7,rep,packed,name=votes,proto3" json:"votes,omitempty"`
+	// The rest needs cluster version 4. Each logged vote has a serial, which is one of this start of this store.
+	Serials            []uint64 `protobuf:"varint,8,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	SerialsStore       uint64   `protobuf:"varint,9,opt,name=serials_store,json=serialsStore,proto3" json:"serials_store,omitempty"`
+	SerialsIncarnation uint64   `protobuf:"varint,10,opt,name=serials_incarnation,json=serialsIncarnation,proto3" json:"serials_incarnation,omitempty"`
+	// Each question is three words, like the first three of a vote.
+	Questions     []uint64 `protobuf:"fixed64,11,rep,packed,name=questions,proto3" json:"questions,omitempty"`
+	Guards        []*Guard `protobuf:"bytes,12,rep,name=guards,proto3" json:"guards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +118,41 @@ func (x *SessionUp) GetVotes() []uint64 {
 	return nil
 }
 
+func (x *SessionUp) GetSerials() []uint64 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+func (x *SessionUp) GetSerialsStore() uint64 {
+	if x != nil {
+		return x.SerialsStore
+	}
+	return 0
+}
+
+func (x *SessionUp) GetSerialsIncarnation() uint64 {
+	if x != nil {
+		return x.SerialsIncarnation
+	}
+	return 0
+}
+
+func (x *SessionUp) GetQuestions() []uint64 {
+	if x != nil {
+		return x.Questions
+	}
+	return nil
+}
+
+func (x *SessionUp) GetGuards() []*Guard {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
 type SessionDown struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first message only.
@@ -117,8 +160,11 @@ type SessionDown struct {
 	Fence   uint64 `protobuf:"fixed64,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	Window  uint32 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
 	// An answer is one entry of each.
-	Tickets       []uint64 `protobuf:"varint,4,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
-	Commits       []uint64 `protobuf:"fixed64,5,rep,packed,name=commits,proto3" json:"commits,omitempty"`
+	Tickets []uint64 `protobuf:"varint,4,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	Commits []uint64 `protobuf:"fixed64,5,rep,packed,name=commits,proto3" json:"commits,omitempty"`
+	// These answer the session's guards and its questions, each in their order.
+	Guards        []uint64   `protobuf:"fixed64,6,rep,packed,name=guards,proto3" json:"guards,omitempty"`
+	Verdicts      []*Verdict `protobuf:"bytes,7,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,11 +234,86 @@ func (x *SessionDown) GetCommits() []uint64 {
 	return nil
 }
 
+func (x *SessionDown) GetGuards() []uint64 {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
+func (x *SessionDown) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+// A Verdict is a sequence.Verdict.
+type Verdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commit        uint64                 `protobuf:"fixed64,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	Unsure        bool                   `protobuf:"varint,2,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Later         bool                   `protobuf:"varint,3,opt,name=later,proto3" json:"later,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_sequence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_sequence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_sequence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Verdict) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Verdict) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
+func (x *Verdict) GetLater() bool {
+	if x != nil {
+		return x.Later
+	}
+	return false
+}
+
 var File_sequence_proto protoreflect.FileDescriptor
 
 const file_sequence_proto_rawDesc = "" +
 	"\n" +
-	"\x0esequence.proto\x12\frangefeed.v1\"\xa8\x01\n" +
+	"\x0esequence.proto\x12\frangefeed.v1\x1a\x0fdecisions.proto\"\xe3\x02\n" +
 	"\tSessionUp\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -200,13 +321,25 @@ const file_sequence_proto_rawDesc = "" +
 	"\bstore_id\x18\x06 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04mark\x18\x03 \x01(\x04R\x04mark\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x06R\x05floor\x12\x14\n" +
-	"\x05votes\x18\a \x03(\x06R\x05votesJ\x04\b\x05\x10\x06\"\x89\x01\n" +
+	"\x05votes\x18\a \x03(\x06R\x05votes\x12\x18\n" +
+	"\aserials\x18\b \x03(\x04R\aserials\x12#\n" +
+	"\rserials_store\x18\t \x01(\x04R\fserialsStore\x12/\n" +
+	"\x13serials_incarnation\x18\n" +
+	" \x01(\x04R\x12serialsIncarnation\x12\x1c\n" +
+	"\tquestions\x18\v \x03(\x06R\tquestions\x12+\n" +
+	"\x06guards\x18\f \x03(\v2\x13.rangefeed.v1.GuardR\x06guardsJ\x04\b\x05\x10\x06\"\xd4\x01\n" +
 	"\vSessionDown\x12\x18\n" +
 	"\arelayed\x18\x01 \x01(\bR\arelayed\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\rR\x06window\x12\x18\n" +
 	"\atickets\x18\x04 \x03(\x04R\atickets\x12\x18\n" +
-	"\acommits\x18\x05 \x03(\x06R\acommits2N\n" +
+	"\acommits\x18\x05 \x03(\x06R\acommits\x12\x16\n" +
+	"\x06guards\x18\x06 \x03(\x06R\x06guards\x121\n" +
+	"\bverdicts\x18\a \x03(\v2\x15.rangefeed.v1.VerdictR\bverdicts\"O\n" +
+	"\aVerdict\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x16\n" +
+	"\x06unsure\x18\x02 \x01(\bR\x06unsure\x12\x14\n" +
+	"\x05later\x18\x03 \x01(\bR\x05later2N\n" +
 	"\tSequencer\x12A\n" +
 	"\aSession\x12\x17.rangefeed.v1.SessionUp\x1a\x19.rangefeed.v1.SessionDown(\x010\x01B)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
@@ -222,19 +355,23 @@ func file_sequence_proto_rawDescGZIP() []byte {
 	return file_sequence_proto_rawDescData
 }
 
-var file_sequence_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_sequence_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_sequence_proto_goTypes = []any{
 	(*SessionUp)(nil),   // 0: rangefeed.v1.SessionUp
 	(*SessionDown)(nil), // 1: rangefeed.v1.SessionDown
+	(*Verdict)(nil),     // 2: rangefeed.v1.Verdict
+	(*Guard)(nil),       // 3: rangefeed.v1.Guard
 }
 var file_sequence_proto_depIdxs = []int32{
-	0, // 0: rangefeed.v1.Sequencer.Session:input_type -> rangefeed.v1.SessionUp
-	1, // 1: rangefeed.v1.Sequencer.Session:output_type -> rangefeed.v1.SessionDown
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: rangefeed.v1.SessionUp.guards:type_name -> rangefeed.v1.Guard
+	2, // 1: rangefeed.v1.SessionDown.verdicts:type_name -> rangefeed.v1.Verdict
+	0, // 2: rangefeed.v1.Sequencer.Session:input_type -> rangefeed.v1.SessionUp
+	1, // 3: rangefeed.v1.Sequencer.Session:output_type -> rangefeed.v1.SessionDown
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_sequence_proto_init() }
@@ -242,13 +379,14 @@ func file_sequence_proto_init() {
 	if File_sequence_proto != nil {
 		return
 	}
+	file_decisions_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sequence_proto_rawDesc), len(file_sequence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

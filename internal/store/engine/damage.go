@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/disk"
-	"github.com/rangefeed/rangefeed/internal/store/wal"
+	"github.com/rangefeed/rangefeed/internal/wal"
 )
 
 // Damage to the manifest or the log leaves nothing to serve. Damage to a table or a file of

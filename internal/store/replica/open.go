@@ -42,7 +42,7 @@ func assemble(cfg Config) *Host {
 		base: b, peers: h.peers, resolver: h.resolver, observer: cfg.Observer, replicas: h.replicas, gap: cfg.Gap,
 	}
 	h.pusher = push.New(h.watermarks.settled)
-	h.parts = parts.NewTracker(&b.clock, h.pusher.Ask)
+	h.parts = parts.NewTracker(cfg.Store, cfg.Incarnation, &b.clock, h.pusher.Ask)
 	h.watermarks.pusher, h.watermarks.parts = h.pusher, h.parts
 	h.quota = lockquota.New(cfg.Limits.Transaction, h.replicas, h.pusher.Silent)
 

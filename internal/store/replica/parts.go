@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/clock"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // This file connects the host to package parts, which keeps the state of sequenced commits.
@@ -32,6 +33,9 @@ func (h *Host) Sequenced(link sequence.Link, m *sequence.Down) { h.parts.Receive
 
 // CloseSession says that nothing more will come of a session.
 func (h *Host) CloseSession(link sequence.Link) { h.parts.Close(link) }
+
+// SetDecisionLog takes the cluster's setting, which says which parts are logged. It may be nil.
+func (h *Host) SetDecisionLog(setting *pb.DecisionLog) { h.parts.SetDecisionLog(setting) }
 
 // concludeParts queues the commit or rollback of each part whose outcome has become known.
 func (sch *scheduler) concludeParts() {

@@ -17,13 +17,16 @@ type Anchor struct {
 	count   int
 	// lift is awaiting, and then the stamp, for as long as this leader may act on a stamp. It is zero once the part is sealed.
 	lift timestamp.TS
+	// logged says that any leader may commit the part on the word of the log of decisions. See logged.go.
+	logged bool
+	stance Stance
 }
 
 const awaiting = timestamp.Max
 
-func newAnchor(l *lock, anchors []byte) *Anchor {
-	a := &Anchor{lock: l, anchors: anchors}
-	for in := wire.NewReader(anchors); in.More() && in.Err() == nil; in.Bytes() {
+func newAnchor(l *lock, e *Effects) *Anchor {
+	a := &Anchor{lock: l, anchors: e.anchors, logged: e.logged}
+	for in := wire.NewReader(e.anchors); in.More() && in.Err() == nil; in.Bytes() {
 		a.count++
 	}
 	return a
@@ -195,6 +198,8 @@ func (r *Range) pushAnchor(p Push) Pushed {
 			return Pushed{Status: Status{MinCommit: r.lowestStamp(h), Decided: h.minCommit == timestamp.Max}}
 		case l.releasing && !h.decided: // Its stamp is in flight.
 			return Pushed{Status: undecided}
+		case l.anchor.logged && !h.decided && l.anchor.stance != Unwilling:
+			return Pushed{Status: Status{MinCommit: noBound, Willing: l.anchor.stance == Willing}}
 		}
 		return Pushed{Status: disowned, Seal: l.anchor}
 	}

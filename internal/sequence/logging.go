@@ -1,0 +1,240 @@
+package sequence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// This file is what a Sequencer does for the log of decisions.
+
+const (
+	// The batches cease to be complete after maxIdle without a logged transaction. The stores then need no guards.
+	maxIdle = 5 * time.Second
+	// maxBatchGuards bounds the guards of one batch.
+	maxBatchGuards = 4096
+)
+
+// Terms are what the cluster's records let an epoch do at present.
+type Terms struct {
+	Timeline uint64
+	// A logged transaction is stamped only if Logs is set, and it began above Floor.
+	// Floor must be at or above all timestamps of earlier epochs and earlier timelines.
+	Logs  bool
+	Floor timestamp.TS
+	// Complete says that all new transactions are logged. One that is not is then dropped.
+	Complete bool
+	// Final, unless it is zero, is the highest stamp. Questions are answered even beyond it.
+	Final timestamp.TS
+}
+
+// A Log keeps one epoch's decisions. A Sequencer calls it on its own goroutine, and no method may block.
+type Log interface {
+	Terms() Terms
+	// Begin comes before a stretch of complete batches. It returns a new timestamp, which the first of them follows, or 0 if it has none.
+	// End comes after such a stretch, with its last fence.
+	Begin() (after timestamp.TS)
+	End(last timestamp.TS)
+	// Append takes a batch that is not empty, and returns its number. Those count from 1.
+	Append(*Batch) uint64
+	// Durable returns the number up to which every later epoch will find the batches.
+	Durable() uint64
+	// Publish passes a batch on to capture. It and all earlier ones are durable, unless they are empty.
+	Publish(*Batch)
+	// Ask looks for the stamps of transactions that can get none from now on. It calls then in the order of its own
+	// calls, and on the Sequencer's goroutine. Step must follow.
+	Ask(names []Name, then func([]Verdict))
+}
+
+// logging is the part of a Sequencer's state that serves its Log.
+type logging struct {
+	// Log is set before the first step. Without one, all logged transactions are dropped and no question is answered.
+	Log Log
+
+	terms    Terms
+	complete bool          // A stretch of complete batches is open.
+	covered  timestamp.TS  // Its batches reach up to here.
+	loggedAt time.Duration // When a logged transaction was last due.
+	batch    Batch         // The one that the step is filling.
+	appended uint64
+	serials  []Serial
+
+	guards    []guardRequest
+	inquiries []inquiry
+	bars      bars
+	// answered says that some seat has verdicts to send.
+	answered bool
+}
+
+type guardRequest struct {
+	Guard
+	from *seat
+}
+
+// An inquiry is the questions of one message. Once they are barred, fence is the step's.
+type inquiry struct {
+	from  *seat
+	names []Name
+	fence timestamp.TS
+}
+
+// A heldStep is all that must wait until the batches up to the number awaits are durable.
+type heldStep[S any] struct {
+	awaits    uint64
+	batch     *Batch
+	messages  []heldMessage[S]
+	inquiries []inquiry
+}
+
+type heldMessage[S any] struct {
+	to   S
+	seat *seat
+	*Down
+}
+
+func (l *logging) durable() uint64 {
+	if l.appended == 0 {
+		return 0
+	}
+	return l.Log.Durable()
+}
+
+func (l *logging) hearErrands(from *seat, m *Up) {
+	for _, g := range m.Guards {
+		l.guards = append(l.guards, guardRequest{g, from})
+	}
+	if len(m.Questions) > 0 && l.Log != nil {
+		l.inquiries = append(l.inquiries, inquiry{from: from, names: m.Questions})
+	}
+}
+
+// planBatch begins or ends a stretch of complete batches, before the step takes its timestamps.
+func (l *logging) planBatch(loggedDue bool, now time.Duration) {
+	if l.Log == nil {
+		return
+	}
+	timeline := l.terms.Timeline
+	if l.terms = l.Log.Terms(); loggedDue {
+		l.loggedAt = now
+	}
+	allowed := l.terms.Complete && l.terms.Logs && l.terms.Final == 0
+	if l.complete && (!allowed || l.terms.Timeline != timeline || now-l.loggedAt > maxIdle) {
+		l.complete = false
+		l.Log.End(l.covered)
+	}
+	if !l.complete && allowed && loggedDue {
+		l.covered = l.Log.Begin()
+		l.complete = l.covered != 0
+	}
+}
+
+// openBatch takes the step's timestamps, which are those above after.
+func (l *logging) openBatch(after, fence timestamp.TS) {
+	if l.complete {
+		after = l.covered
+	}
+	l.batch = Batch{Timeline: l.terms.Timeline, After: after, Fence: fence, Complete: l.complete}
+}
+
+// decide reports whether a transaction may have a stamp, and logs that if the transaction is logged.
+func (l *logging) decide(b *ballot, commit timestamp.TS) bool {
+	switch {
+	case l.terms.Final != 0 && commit > l.terms.Final:
+		return false
+	case !b.logged:
+		return !l.complete
+	case !l.terms.Logs || b.name.Start <= l.terms.Floor || l.bars.has(b.name):
+		return false
+	}
+	l.serials = l.serials[:0]
+	for _, v := range b.voters {
+		l.serials = append(l.serials, Serial{v.seat.store, v.seat.incarnation, v.serial})
+	}
+	l.batch.Add(b.name, commit, l.serials)
+	return true
+}
+
+// closeBatch stamps the guards, and appends the batch. It returns nil if capture has no use for that.
+func (l *logging) closeBatch(fence timestamp.TS) *Batch {
+	n := min(len(l.guards), maxBatchGuards)
+	for _, g := range l.guards[:n] {
+		stamp := timestamp.TS(0)
+		if l.complete && g.Life <= MaxGuardLife {
+			stamp, l.batch.Guards = fence, append(l.batch.Guards, g.Guard)
+		}
+		g.from.guards = append(g.from.guards, stamp)
+	}
+	l.guards = slices.Delete(l.guards, 0, n)
+	if !l.complete && l.batch.Empty() {
+		return nil
+	}
+	batch := new(l.batch)
+	if l.covered = fence; !batch.Empty() {
+		l.appended = l.Log.Append(batch)
+	}
+	return batch
+}
+
+// barAsked bars the transactions that stores have asked about, unless a later epoch might stamp them.
+func (l *logging) barAsked(t *tally, fence timestamp.TS, now time.Duration) {
+	for i := range l.inquiries {
+		l.inquiries[i].fence = fence
+		for _, name := range l.inquiries[i].names {
+			if name.Start > fence {
+				continue
+			}
+			l.bars.add(name, now)
+			if b := t.open.find(name, t.open.hash(name)); b != nil {
+				b.drop()
+			}
+		}
+	}
+}
+
+func (l *logging) takeInquiries() (barred []inquiry) {
+	barred, l.inquiries = l.inquiries, nil
+	return barred
+}
+
+// ask has the log answer questions that are barred, once all that was stamped before is durable.
+func (l *logging) ask(asked inquiry) {
+	l.Log.Ask(asked.names, func(verdicts []Verdict) {
+		for i, name := range asked.names {
+			if name.Start > asked.fence {
+				verdicts[i] = Verdict{Later: true}
+			}
+		}
+		asked.from.verdicts, l.answered = append(asked.from.verdicts, verdicts...), true
+	})
+}
+
+// release sends what has waited for the log.
+func (q *Sequencer[S]) release(now time.Duration, send func(S, *Down)) {
+	for durable := q.durable(); len(q.held) > 0 && q.held[0].awaits <= durable; {
+		step := q.held[0]
+		q.held[0], q.held = heldStep[S]{}, q.held[1:]
+		if step.batch != nil {
+			q.Log.Publish(step.batch)
+		}
+		for _, m := range step.messages {
+			if m.seat.held, m.seat.sentAt = m.seat.held-1, now; q.seats[m.to] == m.seat {
+				send(m.to, m.Down)
+			}
+		}
+		for _, asked := range step.inquiries {
+			q.ask(asked)
+		}
+	}
+	if !q.answered {
+		return
+	}
+	q.answered = false
+	for _, name := range q.sessions {
+		if s := q.seats[name]; len(s.verdicts) > 0 {
+			m := &Down{Verdicts: s.verdicts, Window: q.window()}
+			s.errands, s.verdicts, s.sentAt = s.errands-len(s.verdicts), nil, now
+			send(name, m)
+		}
+	}
+}

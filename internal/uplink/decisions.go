@@ -1,0 +1,61 @@
+package uplink
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// FollowDecisions passes on the batches of the log of decisions, from the present until ctx ends. Call it only while the view has a DecisionLog.
+// It calls take for one batch at a time, in the order of their fences. Batches may be missed, and the caller must look at their timelines.
+func (l *Link) FollowDecisions(ctx context.Context, take func(*sequence.Batch)) {
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	last := new(sequence.Batch)
+	inOrder := func(b *sequence.Batch) {
+		mu.Lock()
+		defer mu.Unlock()
+		if b.Fence > last.Fence || b.Timeline != last.Timeline { // A deposed oracle's may come late.
+			last.Fence, last.Timeline = b.Fence, b.Timeline
+			take(b)
+		}
+	}
+	for _, c := range l.controls {
+		wg.Go(func() {
+			for ok := true; ok; ok = sleep.For(ctx, retryPause) {
+				_ = l.followDecisionsAt(ctx, c, inOrder) // A gap costs capture only time.
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func (l *Link) followDecisionsAt(ctx context.Context, c *control, take func(*sequence.Batch)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewDecisionsClient(c.conn).Follow(ctx, &pb.FollowDecisionsRequest{ClusterId: l.ClusterID()}, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	for {
+		m, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if c.refused.Load() {
+			return errControlRefused
+		}
+		for _, sent := range m.Batches {
+			b, err := sequence.BatchOf(sent)
+			if err != nil {
+				return err
+			}
+			take(b)
+		}
+	}
+}
