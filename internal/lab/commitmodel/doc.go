@@ -7,6 +7,9 @@
 // and what other clients do to its keys. [Check] searches a world with every [Rule] in force.
 // [CheckWithout] leaves one rule out, and returns the steps that then break a [Promise].
 //
+// Three coarser models stand beside that one. sharing.go has blind transactions that share keys, copies.go
+// the log of decisions on control's disks, and guards.go two-phase locks beside a capture node that joins that log.
+//
 // # Assumptions
 //
 //   - Raft is correct. Each range has two stores that may lead it, and one entry in flight at most.

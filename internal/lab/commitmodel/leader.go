@@ -4,7 +4,7 @@ package commitmodel
 // A blind part that queues behind a lock is one that arrives when the lock has gone.
 func (m *model) clientSteps(s *state, p place) {
 	was := s.at(p)
-	if s.sentIn == 0 || s.horizon > 0 || !s.leads(p) || !was.idle() || was.applied.part.status != absent {
+	if s.sentIn == 0 || s.horizon > 0 || s.snapshot.restored || !s.leads(p) || !was.idle() || was.applied.part.status != absent {
 		return
 	}
 	readAt := timestamp(0)
@@ -12,7 +12,9 @@ func (m *model) clientSteps(s *state, p place) {
 		readAt = never
 	}
 	if m.mayLock(was.applied.rival, readAt) {
-		m.may(s, p, "proposes the part's lock").at(p).pending.record = record{locked, was.heard + 1}
+		for _, logged := range m.bits() {
+			m.may(s, p, "proposes the part's lock").at(p).pending = entry{record: record{locked, was.heard + 1}, logged: logged}
+		}
 	}
 	m.may(s, p, "proposes the client's cancel").at(p).pending.record = rollback
 	if m.Lie == ForgedCommit && p.part == m.Parts-1 && !m.exhausted(s, s.epoch) {
@@ -69,6 +71,10 @@ func (m *model) elect(s *state, part int) {
 	kr.sealSecondLock()
 	st.led, st.applied, st.pending, st.durable = true, kr.log, entry{}, false
 	st.heard = max(st.heard, kr.inherited)
+	st.verdict, st.will, st.offered = verdict{}, noWill, 0
+	if st.applied.logged { // A verdict, and what came of it, lasts only as long as a leadership.
+		st.attempt = attempt{}
+	}
 	switch {
 	case st.applied.part.status != locked:
 		st.seal()
@@ -95,7 +101,7 @@ func (m *model) endSteps(s *state, p place) {
 	case was.decided.ended():
 		m.will(s, p, "proposes the outcome").at(p).pending.record = was.decided
 	case was.phase == sealed:
-		m.recoverySteps(s, p)
+		m.sealedSteps(s, p)
 	}
 }
 

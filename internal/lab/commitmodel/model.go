@@ -52,6 +52,9 @@ func (m *model) initial() state {
 	}
 	for part := range m.Parts {
 		s.ranges[part].stores[0] = store{led: true, session: firstEpoch}
+		if m.Log != LogOff { // A new leader may ask an old oracle.
+			s.ranges[part].stores[1].session = firstEpoch
+		}
 	}
 	return s
 }
@@ -64,6 +67,7 @@ func (m *model) steps(s *state) {
 	}
 	m.collect(s)
 	m.oracleSteps(s)
+	m.logSteps(s)
 	m.rivalSteps(s)
 	for part := range m.Parts {
 		m.elect(s, part)

@@ -39,23 +39,35 @@ func (m *model) stamp(s *state, e epoch, what string) {
 		listed = 1 // The longer list never gets A's vote.
 	}
 	for choice := range 1 << listed {
-		voter := func(part int) place { return place{part, choice >> part & 1} }
-		complete, floor := true, timestamp(0)
-		for part := range listed {
-			v := s.at(voter(part)).vote
-			complete, floor = complete && v.epoch == e, max(floor, v.floor)
+		var room [maxParts]place
+		voters, complete, logged := room[:listed], true, 0
+		for part := range voters {
+			voters[part] = place{part, choice >> part & 1}
+			v := s.at(voters[part]).vote
+			if complete = complete && v.epoch == e && !v.held; v.logged {
+				logged++
+			}
 		}
-		if !complete {
-			continue
+		if complete {
+			m.answerVotes(s, e, what, voters, logged)
 		}
-		n := m.will(s, nowhere, what)
-		answer := record{committed, n.takeTimestamp(e)}
-		if answer.at <= floor {
-			answer = rollback
+	}
+}
+
+// takeStamp returns a stamp for some votes, or a drop if that is not above their floors.
+func (s *state) takeStamp(e epoch, voters []place) record {
+	stamp := record{committed, s.takeTimestamp(e)}
+	for _, p := range voters {
+		if stamp.at <= s.at(p).vote.floor {
+			return rollback
 		}
-		for part := range listed {
-			n.at(voter(part)).answerVote(answer)
-		}
+	}
+	return stamp
+}
+
+func (s *state) answer(voters []place, answer record) {
+	for _, p := range voters {
+		s.at(p).answerVote(answer)
 	}
 }
 

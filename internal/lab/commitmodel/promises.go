@@ -11,6 +11,12 @@ const (
 	NoLostUpdate   Promise = "a transaction that has read a key overwrites only the version that it read"
 	KeyOrder       Promise = "a key's commits are applied in the order of their timestamps"
 	LocksEnd       Promise = "every lock ends without its client"
+
+	DeliveredCommits   Promise = "a transaction that capture has joined commits at its stamp"
+	OneDecision        Promise = "all oracles agree with whatever anybody has heard of the log"
+	DecisionsLast      Promise = "what anybody has heard of the log is on some disk"
+	CheckpointComplete Promise = "capture has every commit at or below its checkpoint"
+	LossIsNoticed      Promise = "a position's evidence covers every commit that a disaster can lose"
 )
 
 // observe lets watermarks and reads go as far as they may, and returns the promise that s breaks, if any.
@@ -31,6 +37,8 @@ func (m *model) observe(s *state) Promise {
 		switch {
 		case contested && rival.at <= kr.passedRival:
 			return WatermarkFinal
+		case kr.outcome.ended() && s.log.delivered != 0 && kr.outcome != record{committed, s.log.delivered}:
+			return DeliveredCommits
 		case kr.outcome.status != committed:
 		case kr.outcome.at <= kr.passedPart:
 			return WatermarkFinal

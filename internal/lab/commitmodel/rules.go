@@ -51,5 +51,60 @@ const (
 	QuestionSealsWaitingStamp // A question seals an anchor whose stamp is not yet in flight.
 	DecidedSharerHasItsStamp  // A sharer that has recovered is ordered by its commit, and not by a bound that a merge may lower.
 
+	// The log of decisions.
+
+	StampAwaitsSync      // Nobody hears of a stamp before two control nodes have synced it.
+	FenceAwaitsSync      // Nor of a fence above it.
+	SealedPartAsksLog    // A logged part that has voted rolls back only on the oracle's word.
+	QuestionBars         // An oracle that has said that there is no stamp takes none.
+	QuestionAwaitsSync   // It says so only once all its stamps so far are synced.
+	QuestionAwaitsStart  // And only of a start that it has reached, since a later epoch may stamp any other.
+	EpochStampsOwnStarts // An epoch stamps no logged transaction that began before it, so bars need no disk.
+	OldStartIsDropped    // Nor one so old that its bar may have been forgotten.
+	TrimAwaitsParts      // A stamp is kept until all its parts have ended.
+	DemotedOracleAnswers // Questions are answered even by an oracle that may not stamp.
+
+	// Switching the log on and off.
+
+	ModeIsInTheLock      // A part is stamped and recovered by the bit in its lock, whatever the mode is by then.
+	MixedVotesAreDropped // A transaction whose parts differ in that bit is not stamped.
+	LoggedVoteNeedsLog   // A vote with the bit is never stamped outside the log.
+	UnloggedVoteNeedsGap // A vote without it is never stamped in a complete batch.
+
+	// Disks that may have been set back.
+
+	EarlierVerdictIsUnsure      // The log alone does not decide a transaction of an earlier timeline.
+	UnsureStampIsHonoured       // But its stamp stands if every anchor is still locked.
+	WillingNeedsAll             // And only then.
+	UnsureVerdictNeedsLeader    // An unsure verdict counts once the store has confirmed that it still leads.
+	AnchorWithoutVerdictDefers  // A logged anchor that has no verdict says to ask again.
+	UnwillingAwaitsWilling      // A part does not roll back while another is willing.
+	LoggedCommitIsToldAfterRaft // A logged anchor tells of its commit only once that is replicated.
+
+	// The log's copies.
+
+	BatchNeedsTwoDisks     // A batch is durable once two control nodes have synced it.
+	SuccessorSeals         // A node that has told a successor its length takes no more from the old oracle.
+	SuccessorReadsTwo      // The log ends where the longer of two such copies does.
+	TailIsCopiedToTwo      // Two nodes have all of it before the successor answers.
+	EndIsRecorded          // The first end that is recorded binds all later oracles.
+	RestartedNodeCatchesUp // A node that restarts counts only once it has caught up.
+
+	// Guards, and the join.
+
+	LockNeedsGuard          // A two-phase lock is taken only under a guard that the range has not been resolved past.
+	LockKeepsToGuard        // While it lasts, the range is resolved only to below a guard's end.
+	RenewalAwaitsPush       // A later guard counts once the lock cannot commit at or below its stamp.
+	NewLeaderAssumesFence   // A new leader assumes that the range was resolved up to its highest fence.
+	MergeLosesGuards        // A range's guards do not count once it has absorbed another.
+	WatermarkFollowsChanges // A watermark follows every change that was applied before it, even one above it.
+	StartBlinds             // Capture is blind for a guard's life past the timestamp from which it starts.
+	ProgressBlinds          // And past a slice of a catch-up.
+	GapBlinds               // And past a gap in the log.
+	GapIsNeverBridged       // No batch is complete across timestamps that an oracle may have named as a gap.
+	LogAwaitsAllStores      // No batch is complete before every store is of a release with guards.
+	GuardsNeverStop         // A store keeps to guards and gaps even when it has heard that the log is off.
+	LeadIsBounded           // The checkpoint leads the frontier by no more than a position's evidence reaches back.
+
 	endOfRules
 )

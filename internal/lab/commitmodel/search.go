@@ -11,6 +11,8 @@ type Result struct {
 	States int
 	// These count the states at rest in which part A has committed, has not, and has committed beside the rival.
 	// With sharers, they count those in which some, none and all have committed.
+	// With batches, they count those in which the log has ended with some and with none. With guards, they count
+	// those in which the checkpoint leads the frontier, with and without a commit that capture lacks.
 	Committed, Aborted, BothCommitted int
 
 	Broken Promise  // Empty if every promise held.
@@ -25,6 +27,12 @@ func Check(w World) Result { return CheckWithout(w, noRule) }
 
 // CheckWithout is like [Check], for a protocol that lacks one rule.
 func CheckWithout(w World, rule Rule) Result {
+	switch {
+	case w.Batches > 0:
+		return checkCopies(w, rule)
+	case w.Guarded && w.Timestamps <= lastTimestamp:
+		return checkGuards(w, rule)
+	}
 	if w.Parts < 1 || w.Parts > maxParts || w.Sharers > maxSharers || max(w.Fenced, w.RivalKeys) > w.Parts || timestamp(w.Timestamps) >= never/2 {
 		panic(fmt.Sprintf("commitmodel: the world %+v is out of bounds", w))
 	}

@@ -4,12 +4,12 @@ func (m *model) voteSteps(s *state, p place) {
 	was := s.at(p)
 	if was.phase == mayVote && was.session != 0 {
 		st := m.will(s, p, "votes").at(p)
-		st.phase, st.vote = voted, vote{epoch: st.session, floor: m.floor(st)}
+		st.phase, st.vote = voted, vote{epoch: st.session, floor: m.floor(st), logged: st.applied.logged}
 	}
 	if was.phase == mayVote && was.session == 0 && m.follows(UnvotedPartExpires) {
 		m.will(s, p, "gives up a part that has not voted").at(p).drop()
 	}
-	if was.vote.epoch != 0 && m.follows(LateVotesAreDropped) {
+	if was.vote.epoch != 0 && !was.vote.held && m.follows(LateVotesAreDropped) {
 		m.will(s, p, "has its vote dropped").at(p).answerVote(rollback)
 	}
 	if was.phase == voted && was.answer.status == committed {
@@ -46,7 +46,7 @@ func (m *model) fenceSteps(s *state, p place) {
 	if was.session != 0 {
 		fence := max(was.fence, m.base(was.session)) + 1
 		overtakes := was.answer.status == committed && fence >= was.answer.at
-		if fence <= s.issued[was.session] && (!overtakes || !m.follows(StampPrecedesFence)) {
+		if fence <= s.issued[was.session] && !m.withholdsFence(s, was.session, fence) && (!overtakes || !m.follows(StampPrecedesFence)) {
 			st := m.will(s, p, "receives a fence in its session").at(p)
 			st.heard, st.fence = max(st.heard, fence), fence
 		}
@@ -83,5 +83,5 @@ func (m *model) loseSession(st *store) {
 }
 
 func (st *store) closeSession() {
-	st.session, st.answer, st.vote.orphaned = 0, record{}, st.vote.epoch != 0
+	st.session, st.answer, st.verdict, st.vote.orphaned = 0, record{}, verdict{}, st.vote.epoch != 0
 }

@@ -36,19 +36,22 @@ func (r record) ended() bool { return r.status > locked }
 var rollback = record{status: rolledBack}
 
 // An anchor is what a range stores at a part's lowest key.
-type anchor struct{ part, rival record }
+type anchor struct {
+	part, rival record
+	logged      bool // The part's lock says that its stamp must be in the log.
+}
 
 // An entry of a range's log replaces one of the anchor's records.
 type entry struct {
 	record
-	ofRival bool
+	ofRival, logged bool
 }
 
 func (a *anchor) apply(e entry) {
 	if e.ofRival {
 		a.rival = e.record
 	} else {
-		a.part = e.record
+		a.part, a.logged = e.record, e.logged
 	}
 }
 
@@ -67,13 +70,17 @@ type vote struct {
 	epoch    epoch
 	floor    timestamp
 	orphaned bool // Its session has broken, so the answer goes nowhere.
+	logged   bool
+	held     bool // It has been stamped, and its answer waits for the log.
 }
 
 // An attempt is a leader's progress in ending its part.
 type attempt struct {
-	decided record // The outcome that it will propose.
-	dropped bool   // No stamp can exist, so the lock holds nothing and the client may be told.
-	denied  uint8  // A bit for each range that has answered that it has not committed.
+	decided record    // The outcome that it will propose.
+	dropped bool      // No stamp can exist, so the lock holds nothing and the client may be told.
+	denied  uint8     // A bit for each range that has answered that it has not committed.
+	will    will      // With an unsure verdict, denied has the ranges whose will is the same.
+	offered timestamp // The stamp of a part that is willing.
 }
 
 // A store is one replica of one range.
@@ -93,7 +100,8 @@ type store struct {
 
 	session epoch
 	vote    vote
-	answer  record // A stamp (committed) or a drop (rolledBack) on its way from the oracle.
+	answer  record  // A stamp (committed) or a drop (rolledBack) on its way from the oracle.
+	verdict verdict // Likewise.
 }
 
 func (st *store) seal()      { st.phase, st.stamp = sealed, 0 }
@@ -114,15 +122,17 @@ type keyRange struct {
 
 // A state is all that a run has come to. It has no pointers, so assigning it copies it.
 type state struct {
-	ranges  [maxParts]keyRange
-	epoch   epoch
-	issued  [secondEpoch + 1]timestamp // The last timestamp of each epoch.
-	newest  timestamp                  // The highest timestamp handed out.
-	horizon timestamp
-	sentIn  epoch     // The epoch in which the client sent its parts, once it has.
-	before  timestamp // The newest timestamp at that moment.
-	rival   rival
-	left    Faults
+	ranges   [maxParts]keyRange
+	epoch    epoch
+	issued   [secondEpoch + 1]timestamp // The last timestamp of each epoch.
+	newest   timestamp                  // The highest timestamp handed out.
+	horizon  timestamp
+	sentIn   epoch     // The epoch in which the client sent its parts, once it has.
+	before   timestamp // The newest timestamp at that moment.
+	rival    rival
+	log      decisionLog
+	snapshot snapshot
+	left     Faults
 }
 
 // A place names a store.

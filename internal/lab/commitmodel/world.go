@@ -21,7 +21,28 @@ type World struct {
 	// Sharers, unless zero, selects the model of sharing.go, in which so many blind transactions
 	// write the same key in each range. Of the other fields, only Parts, Breaks, Freezes and Split then count.
 	Sharers int
+
+	// Log says whether the oracle keeps a log of decisions.
+	Log LogMode
+	// Batches, unless zero, selects the model of copies.go, in which an oracle writes so many. Only OldDisks and Successors then count.
+	Batches uint8
+	// Guarded selects the model of guards.go, in which one key takes a two-phase lock.
+	// Only Timestamps, Log, Elections, Merges, Gaps and the following then count.
+	Guarded bool
+	// Upgrade has the key's store begin without guards, LateCapture has capture start at any time, and Slices lets it catch up by slices.
+	// Brief allows guards with a short life.
+	Upgrade, LateCapture, Slices, Brief bool
 }
+
+// A LogMode says when the oracle logs its decisions.
+type LogMode uint8
+
+const (
+	LogOff LogMode = iota
+	LogOn
+	// LogSwitches has it switched on and off at any time, and each node hear of that at any time.
+	LogSwitches
+)
 
 // Faults says how often each fault may happen in one run.
 type Faults struct {
@@ -31,6 +52,15 @@ type Faults struct {
 	Collections uint8 // Garbage is collected up to the checkpoint.
 	Failover    bool  // The oracle is replaced.
 	Split       bool  // A range splits between its part's two locks, and may merge again.
+
+	ColdStarts    uint8 // All control nodes restart, perhaps with old disks, and a timeline begins.
+	StoresSetBack bool  // All stores go back to one moment.
+	Demotion      bool  // The oracle may stamp no more.
+	Trim          bool  // The oracle forgets a stamp or a bar.
+	OldDisks      uint8 // One control node restarts with an old or empty disk.
+	Successors    uint8 // An oracle that is ending its predecessor's log is itself replaced.
+	Merges        uint8 // A range with two-phase locks is absorbed by its neighbour.
+	Gaps          uint8 // The log stops for a while, as it does between two oracles.
 }
 
 // A Lie is a way in which the transaction's client departs from the protocol.
