@@ -37,7 +37,7 @@ var smallWorlds = map[string]World{
 	"guards":                      {Log: LogOn, Guarded: true, Timestamps: 5, Slices: true, Brief: true},
 	"guards, new leader":          {Log: LogOn, Guarded: true, Timestamps: 4, Faults: Faults{Elections: 1, Merges: 1}},
 	"guards and gaps":             {Log: LogOn, Guarded: true, Timestamps: 5, Faults: Faults{Gaps: 1}},
-	"guards, upgrade":             {Guarded: true, Timestamps: 4, Upgrade: true},
+	"guards, upgrade":             {Guarded: true, Timestamps: 5, Upgrade: true},
 	"guards, late start":          {Log: LogOn, Guarded: true, Timestamps: 4, LateCapture: true},
 }
 
