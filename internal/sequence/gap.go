@@ -1,17 +1,12 @@
 package sequence
 
 import (
-	"time"
-
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// GapReach is how far past the end of a gap its whole frontier must be before capture joins again. No guard lives longer.
-const GapReach = time.Second
-
 // A Gap is the timestamps above After and up to End, which no complete batch of the log of decisions covers or ever will.
-// Capture is blind across it. So it serves every store as a guard of all keys, from After until GapReach past End.
+// Capture is blind across it. So it serves every store as a guard of all keys, from After until MaxGuardLife past End.
 type Gap struct{ After, End timestamp.TS }
 
 // GapOf returns the gap that came with a timestamp. An oracle that names none is of a release that keeps no log.

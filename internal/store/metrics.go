@@ -102,6 +102,8 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	counter("parts_refused", "Parts refused for want of a session with the oracle, or of room in it.", func(s stats) uint64 { return s.Parts.Refused })
 	counter("commit_ts_expired", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.CommitsExpired })
 	counter("lookups", "Times that a request was parked while old versions were read for it.", func(s stats) uint64 { return s.Lookups })
+	counter("guards", "Guards asked for, so that capture does not run ahead of two-phase locks.", func(s stats) uint64 { return s.Guards })
+	counter("guard_waits", "Prewrites that had to wait for a guard.", func(s stats) uint64 { return s.GuardWaits })
 	counter("swept_bytes", "About the bytes of the changes that collection has looked beneath, once the horizon had passed them.", func(s stats) uint64 { return s.SweptBytes })
 	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
 	counter("replicated_bytes", "Keys and values of committed changes in all replicas, led or not.", func(s stats) uint64 { return s.ReplicatedBytes })

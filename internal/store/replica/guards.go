@@ -17,8 +17,25 @@ func (wm *watermarks) hearGap(fence timestamp.TS) {
 	wm.resolver.HearGap(gap, fence)
 }
 
+// askForGuards passes on the guards that the turn has wanted.
+func (sch *scheduler) askForGuards() {
+	for _, g := range sch.resolver.TakeGuards() {
+		sch.counts.Guards++
+		sch.parts.Guard(g.Span, g.Life, func(stamp timestamp.TS) {
+			if sch.resolver.Stamped(g, stamp); stamp != 0 {
+				sch.latches.Release(nextFence, sch.enqueue)
+			}
+		})
+	}
+}
+
 // awaitGuard holds a prewrite until a guard or a gap may have come.
-func (sch *scheduler) awaitGuard(req *Request) { sch.awaitTickOr(req, nextFence) }
+func (sch *scheduler) awaitGuard(req *Request) {
+	if !req.waited {
+		sch.counts.GuardWaits++
+	}
+	sch.awaitTickOr(req, nextFence)
+}
 
 // twoPhaseLocks returns 1 if e takes any, and otherwise 0.
 func twoPhaseLocks(e *txn.Effects) int {

@@ -35,6 +35,7 @@ type Counts struct {
 	Pushes, PushesAnswered, CommitsExpired uint64
 	PushCalls, ReadsAhead, Lookups         uint64
 	RefusedQueued, RefusedLocks            uint64
+	Guards, GuardWaits                     uint64
 	SweptBytes                             uint64
 	ReplicatedBytes, GarbageBytes          uint64
 }

@@ -23,7 +23,7 @@ import (
 
 const (
 	// A range's first guard in a while is brief, since capture waits for the range for as long. Any that follow last longer.
-	briefLife, longLife = 250 * time.Millisecond, sequence.GapReach
+	briefLife, longLife = 250 * time.Millisecond, sequence.MaxGuardLife
 	// Once manyRanges have needed a guard within longLife, the store keeps one of all keys instead.
 	// Its prewrites then wait for none, and the checkpoint is the frontier.
 	manyRanges = 8
@@ -106,7 +106,7 @@ type guards struct {
 
 // HearGap takes the latest gap in the log. It must have been named no earlier than fence was handed out.
 func (rs *Resolver) HearGap(gap sequence.Gap, fence timestamp.TS) {
-	rs.allKeys.add(stretch{gap.After, gap.End.Add(sequence.GapReach)})
+	rs.allKeys.add(stretch{gap.After, gap.End.Add(sequence.MaxGuardLife)})
 	rs.logging = gap.End < fence
 	if rs.count(fence); rs.logging && rs.many() {
 		rs.renewAllKeys(fence)

@@ -21,7 +21,7 @@ func loggedStore(ranges int) (*store, []*Range) {
 		r.Range.Start, r.Range.End = []byte{byte(i + 1)}, []byte{byte(i + 2)}
 		all = append(all, r)
 	}
-	s.rounds(2 * sequence.GapReach)
+	s.rounds(2 * sequence.MaxGuardLife)
 	return s, all
 }
 
@@ -148,7 +148,7 @@ func TestASplitKeepsAGuardAndAMergeLosesEvenOneThatIsOnItsWay(t *testing.T) {
 func TestANewLeaderTakesNoLockUnderAGuardThatItsPredecessorMayHavePassed(t *testing.T) {
 	s := newStore()
 	s.round()
-	r, later := s.add(0), s.probe.Fence.Add(sequence.GapReach)
+	r, later := s.add(0), s.probe.Fence.Add(sequence.MaxGuardLife)
 	if r.Inherit(later); s.MayLock(r, later) {
 		t.Error("it took a lock")
 	}
