@@ -58,6 +58,9 @@ var early = map[string]string{
 	"OracleRecord.counted":     "after accept-copy, every earlier position is refused",
 	"Loss.of_copy":             "after accept-copy, a capture node replays commits that the stores lack",
 	"PeerStats.needed":         "a commit passes for settled although an accepted copy of a store may lack it",
+	"JoinRequest.zone":         "a store that was given its zone in the restart for the upgrade would need another restart",
+	"StoreInfo.zone":           "see JoinRequest.zone",
+	"CaptureInfo.zone":         "see JoinRequest.zone",
 	"SinkReport.discards":      "a restored ledger is accepted with other discards than it had",
 	"SinksRecord.deleted":      "a restored ledger whose name was deleted is accepted without its discards",
 

@@ -25,6 +25,8 @@ type PermitRequest struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Rack adds all the stores of a rack.
 	Rack string `json:"rack,omitempty"`
+	// Zone adds all the nodes of a zone. With Rack, it only says in which zone that rack is.
+	Zone string `json:"zone,omitempty"`
 	// Holder names the asker, who may then ask for the same nodes again. No two askers may use the same name.
 	Holder string `json:"holder,omitempty"`
 	// For is how long the stores may stay down before their replicas are replaced. Default: ten minutes.

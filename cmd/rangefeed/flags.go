@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -27,6 +28,9 @@ const (
 	defaultCapture = "127.0.0.1:7500"
 )
 
+// zoneName is what Kubernetes allows in a label. A stray space or carriage return would make a zone of one node.
+var zoneName = regexp.MustCompile(`^[\w.-]{0,63}$`)
+
 // nodeFlags adds the flags of every node. The verb's name is the node's role.
 func nodeFlags(cmd *cobra.Command) *node.Config {
 	cfg := &node.Config{Role: cmd.Name()}
@@ -34,6 +38,7 @@ func nodeFlags(cmd *cobra.Command) *node.Config {
 	f.StringVar(&cfg.Data, "data", "", "`DIR` for this node's data, created if missing (required)")
 	f.StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` to serve gRPC and HTTP on (required)")
 	f.StringVar(&cfg.Advertise, "advertise", "", "`HOST:PORT` that others dial, if not the one listened on")
+	f.StringVar(&cfg.Zone, "zone", "", "`NAME` of the availability zone; give it to every node or to none")
 	f.StringVar(&cfg.Certs, "certs", "", "`DIR` with a node certificate, which turns on mutual TLS")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "allow plaintext beyond loopback")
 	f.IntVar(&cfg.MaxConns, "max-connections", node.DefaultMaxConns, "most connections from clients at once")
@@ -53,6 +58,8 @@ func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *n
 		return exitError{err, exitUsage}
 	}
 	switch {
+	case !zoneName.MatchString(cfg.Zone):
+		return usageErrorf("--zone %q must be at most 63 letters, digits, dots, dashes and underscores", cfg.Zone)
 	case cfg.MaxConns < 1 || cfg.MaxConsumerConns < 1:
 		return usageErrorf("--max-connections and --max-consumer-connections must be above zero")
 	case cfg.Certs == "":

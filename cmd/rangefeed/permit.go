@@ -17,7 +17,7 @@ import (
 func init() {
 	register(func() *cobra.Command {
 		return &cobra.Command{
-			Use: "permit", Short: "Ask whether a node or a rack may be stopped",
+			Use: "permit", Short: "Ask whether a node, a rack or a zone may be stopped",
 			Example: "  rangefeed permit take 10.0.0.4:7600 --wait 30m && systemctl restart rangefeed@store",
 		}
 	})
@@ -37,7 +37,8 @@ A permit is good for one restart. It ends when its node has been stopped with SI
 up again, or when its store has been replaced. It does not expire, and it outlasts a crash. So
 release one that you will not use, or whose node you have killed or reset.`,
 		Example: `  rangefeed permit take 7                       # store 7
-  rangefeed permit take --rack r3 --wait 30m    # waits until the last rack has caught up`,
+  rangefeed permit take --rack r3 --wait 30m    # waits until the last rack has caught up
+  rangefeed permit take --zone eu-west-1a       # its stores, control node and capture nodes`,
 		Args: cobra.ArbitraryArgs,
 	}
 	flags, req := newAdminFlags(cmd), permitFlags(cmd, "a `NAME` that no other asker uses; with it you can ask again (default: this host's, with a random part)")
@@ -119,13 +120,14 @@ func permitFlags(cmd *cobra.Command, holderUsage string) *client.PermitRequest {
 	req := &client.PermitRequest{}
 	cmd.Flags().StringVar(&req.Rack, "rack", "", "all the stores of the rack with this `NAME`, in place of a list of nodes")
 	annotate(cmd.Flags().Lookup("rack"), ignoresTwin) // A store's machine has it set for the store.
+	zoneFlag(cmd, &req.Zone, "all the nodes of the zone with this `NAME`, or with --rack, that rack of this zone")
 	cmd.Flags().StringVar(&req.Holder, "holder", "", holderUsage)
 	return req
 }
 
 func selectNodes(req *client.PermitRequest, nodes []string) error {
-	if req.Nodes = nodes; (len(nodes) == 0) == (req.Rack == "") {
-		return usageErrorf("name some nodes, each by its address or a store's id, or give --rack, but not both")
+	if req.Nodes = nodes; (len(nodes) == 0) == (req.Rack+req.Zone == "") {
+		return usageErrorf("name some nodes, each by its address or a store's id, or give --rack or --zone, but not both")
 	}
 	return nil
 }

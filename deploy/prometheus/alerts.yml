@@ -154,6 +154,30 @@ groups:
           summary: "{{ $value }} ranges have had two replicas in one rack for half an hour, though three racks are up."
           runbook: docs/runbook.md#rangefeedrangessharingracks
 
+      - alert: RangefeedZoneDown
+        expr: min by (zone) (rangefeed_control_zone_down) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Zone {{ $labels.zone }} is down, so one more failure can stop ranges."
+          runbook: docs/runbook.md#rangefeedzonedown
+
+      - alert: RangefeedZoneLossNotSurvived
+        expr: max by (zone) (rangefeed_control_zone_loss_survived) == 0 unless on () min by (zone) (rangefeed_control_zone_down) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of zone {{ $labels.zone }} would stop ranges, control or the feed; `rangefeed status` says which."
+          runbook: docs/runbook.md#rangefeedzonelossnotsurvived
+
+      - alert: RangefeedRepairPaused
+        expr: min(rangefeed_control_repair_paused) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Repair has been paused for half an hour, so no lost replica is replaced."
+          runbook: docs/runbook.md#rangefeedrepairpaused
+
       # A damaged store ends and starts again whenever it meets the damage, which would reset the ten minutes.
       - alert: RangefeedStoreDamaged
         expr: max by (store) (max_over_time(rangefeed_control_store_damaged[2m])) > 0

@@ -91,6 +91,25 @@ tests:
         exp_samples:
           - {labels: '{alertname="RangefeedRangesSharingRacks"}', value: 1}
 
+  - name: a zone cannot be lost while repair is paused, and then another is down, which says all
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_control_zone_loss_survived{instance="c1", zone="a"}', values: 0+0x39}
+      - {series: 'rangefeed_control_zone_loss_survived{instance="c1", zone="b"}', values: 1+0x39}
+      - {series: 'rangefeed_control_zone_down{instance="c1", zone="b"}', values: 0+0x33 1+0x5}
+      - {series: 'rangefeed_control_repair_paused{instance="c1"}', values: 1+0x33 0+0x5}
+    promql_expr_test:
+      - expr: count by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 32m
+        exp_samples:
+          - {labels: '{alertname="RangefeedZoneLossNotSurvived",zone="a"}', value: 1}
+          - {labels: '{alertname="RangefeedRepairPaused"}', value: 1}
+      - expr: count by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 37m
+        exp_samples:
+          - {labels: '{alertname="RangefeedZoneDown",zone="b"}', value: 1}
+
   - name: a control node that is cut off speaks only for itself
     interval: 1m
     input_series:

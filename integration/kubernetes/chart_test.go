@@ -35,10 +35,13 @@ type pod struct {
 	Spec     struct {
 		Hostname, Subdomain string
 		Containers          [1]struct {
-			Image                         string
-			Args                          []string
-			EnvFrom                       []struct{ SecretRef struct{ Name string } }
-			Env                           []struct{ Name, Value string }
+			Image   string
+			Args    []string
+			EnvFrom []struct{ SecretRef struct{ Name string } }
+			Env     []struct {
+				Name, Value string
+				ValueFrom   struct{ FieldRef struct{ FieldPath string } }
+			}
 			VolumeMounts                  []struct{ Name, MountPath string }
 			LivenessProbe, ReadinessProbe *probe
 		}
@@ -130,6 +133,9 @@ func (s *site) command(i int, args ...string) *exec.Cmd {
 		cmd.Args = append(cmd.Args, places.Replace(variables.Replace(arg)))
 	}
 	for _, v := range p.Spec.Containers[0].Env {
+		if v.ValueFrom.FieldRef.FieldPath == "metadata.labels['topology.kubernetes.io/zone']" { // The pods of a set are in different zones.
+			v.Value = "zone-" + map[byte]string{'0': "a", '1': "b", '2': "c"}[p.Metadata.Name[len(p.Metadata.Name)-1]]
+		}
 		cmd.Env = append(cmd.Env, places.Replace(v.Name+"="+v.Value))
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -207,6 +213,9 @@ func TestTheChartsPodsFormAClusterAndFillASink(t *testing.T) {
 		t.Errorf("the pods have %d probes", probes)
 	}
 	s.output(s.command(captures, "kv", "put", "load/17", "{}"))
+	s.await("any zone's loss to be survived", func() bool {
+		return strings.Count(string(s.output(s.command(captures, "status"))), "its loss would be survived") == 3
+	})
 	s.await("the sink to write the commit", func() bool {
 		return strings.Contains(string(s.output(exec.Command("find", s.dir, "-name", "*.parquet"))), "loads")
 	})

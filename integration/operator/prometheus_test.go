@@ -91,7 +91,7 @@ scrape_configs:
 }
 
 func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
-	c := clustertest.Start(t, cluster.Config{Captures: 1, TLS: true})
+	c := clustertest.Start(t, cluster.Config{Controls: 3, Captures: 2, Zones: 3, TLS: true})
 	feed := must(client.New(client.Config{Addresses: c.CaptureAddrs(), Certs: c.AdminCerts}))
 	defer feed.Close()
 	check(t, feed.Ack(t.Context(), "billing", must(feed.Now(t.Context()))))
@@ -124,9 +124,9 @@ func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
 		resp.Body.Close()
 	}
 
-	// The two alerts left out are about the machine that runs the test. ALERTS has pending ones too.
-	answered(`count(rangefeed_control_sink_state{state="running"}) == 2`)
-	answered(`count(rangefeed_control_consumer_lag_seconds{consumer=~"warehouse|ledger|ledger.periods"} > 40 * 60) == 3`)
+	// The two alerts left out are about the machine that runs the test. ALERTS has pending ones too. Three control nodes report each sink.
+	answered(`count(rangefeed_control_sink_state{state="running"}) == 2 * 3`)
+	answered(`count(rangefeed_control_consumer_lag_seconds{consumer=~"warehouse|ledger|ledger.periods"} > 40 * 60) == 3 * 3`)
 	answered(`absent(ALERTS{alertname!~"RangefeedDisk(Slow|Filling)"})`)
 	check(t, feed.Ack(t.Context(), "no-sink", hourly.from))
 	answered(`ALERTS{alertname="RangefeedConsumerBehind", consumer="no-sink"}`)

@@ -11,6 +11,9 @@ func (s *Status) WhyNotReady() string {
 	if s.SharingRacks > 0 {
 		more += fmt.Sprintf(", %d with two replicas in one rack", s.SharingRacks)
 	}
+	if s.SharingZones > 0 {
+		more += fmt.Sprintf(", %d with two replicas in one zone", s.SharingZones)
+	}
 	if s.Behind > 0 {
 		more += fmt.Sprintf(", %d with a replica that is behind", s.Behind)
 	}

@@ -60,7 +60,7 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 		}
 		blocker := cursor.BlockerOf(oldest)
 		c.link.Reporter().SetCapture(&pb.CaptureState{
-			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
+			Info:       &pb.CaptureInfo{Address: c.node.Addr, Zone: c.node.Zone, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
 			Checkpoint: uint64(p.intake.shown(oldest.Resolved)), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Previous.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
 			Readers: readers, HeardStores: p.intake.current.Load().Heard(), Unmoved: uint64(oldest.Resolved) <= p.intake.from.Load(),

@@ -29,6 +29,10 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up and has a quorum.")
 		short      = describe("under_replicated_ranges", "Ranges with a replica on a store that is down.")
 		sharing    = describe("ranges_sharing_racks", "Ranges with two voters in one rack, while three racks or more are up.")
+		zoneShared = describe("ranges_sharing_zones", "Ranges with two voters in one zone, while three zones or more are up.")
+		zoneSafe   = describe("zone_loss_survived", "1 if the ranges, control and the feed would all go on without this zone.", "zone")
+		zoneDown   = describe("zone_down", "1 if fewer than half of this zone's stores are up.", "zone")
+		paused     = describe("repair_paused", "1 if an operator has paused repair.")
 		ready      = describe("ready", "1 if the ranges are ready as in status, and the stores have borne that out within a quarter of a second.")
 		waiting    = describe("waiting_replicas", "Replicas of restarted stores that wait to hear from this store.", "store")
 		stores     = describe("stores", "Stores, by state.", "state")
@@ -72,6 +76,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(ranges, float64(census.Ranges))
 		if s.serving() == nil { // Alerts take the least of all nodes, and one that waits knows of no range.
 			gauge(sharing, float64(census.SharingRacks))
+			gauge(zoneShared, float64(census.SharingZones))
+			gauge(paused, is[s.orders.Local().Paused])
 			gauge(leaderless, float64(census.Leaderless))
 			gauge(short, float64(census.UnderReplicated))
 		}
@@ -110,6 +116,13 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		}
 		_, hasAllKeys := adminapi.MissingShards(census.Captures)
 		gauge(whole, is[hasAllKeys])
+		if s.serving() == nil {
+			s.describeZones(census, s.heardControls())
+		}
+		for _, zone := range census.Zones {
+			gauge(zoneSafe, is[zone.LossSurvived], zone.Name)
+			gauge(zoneDown, is[zone.Down], zone.Name)
+		}
 
 		// A scrape must work without an oracle, so ages are by the clock.
 		now, record := s.quorum.Now(), s.horizon.Local()

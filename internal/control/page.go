@@ -55,6 +55,7 @@ func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
 	p.describe(r.Status, captures, p.horizon.Local())
 	if stretches > 0 {
 		p.describeVersions(r.Status, captures)
+		p.describeZones(r.Status, p.heardControls())
 	}
 	if !hasOracle {
 		r.Oracle = ""

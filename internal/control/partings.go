@@ -3,9 +3,11 @@ package control
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -41,14 +43,14 @@ type absenceWatch struct {
 
 func (w *absenceWatch) record(ctx context.Context) error {
 	var returned, absent []*pb.StoreInfo
-	var all int
-	var down []uint64
+	var all, down []uint64
 	downSince := map[uint64]time.Time{}
-	for _, store := range w.live.Stores(w.roster.Local()) {
+	stores := w.live.Stores(w.roster.Local())
+	for _, store := range stores {
 		if store.Gone() || store.Lost { // One that has only been displaced from its address is still waited for.
 			continue
 		}
-		all++
+		all = append(all, store.Id)
 		switch {
 		case store.Up && store.Away:
 			returned = append(returned, store.StoreInfo)
@@ -60,9 +62,13 @@ func (w *absenceWatch) record(ctx context.Context) error {
 			}
 		}
 	}
-	replaced := w.countReplaced(down)
-	if w.downSince = downSince; !roster.MayBeginAbsences(len(down)-replaced, all-replaced) {
-		absent = nil
+	if w.downSince = downSince; len(absent) > 0 {
+		replaced := w.replaced(down)
+		isReplaced := func(id uint64) bool { return replaced[id] }
+		down, all = slices.DeleteFunc(down, isReplaced), slices.DeleteFunc(all, isReplaced)
+		if !roster.MayBeginAbsences(len(down), len(all)) && !placement.LayoutOf(stores).OneFailure(down, all) {
+			absent = nil
+		}
 	}
 	if len(returned)+len(absent) == 0 {
 		return nil
@@ -80,15 +86,14 @@ func (w *absenceWatch) record(ctx context.Context) error {
 	})
 }
 
-// countReplaced returns how many of some stores hold no replica, or 0 while control does not know every range.
+// replaced returns those of some stores that hold no replica, or none while control does not know every range.
 // Those have no peers, so they say nothing of how large an outage is.
-func (w *absenceWatch) countReplaced(stores []uint64) (n int) {
+func (w *absenceWatch) replaced(stores []uint64) map[uint64]bool {
+	empty := map[uint64]bool{}
 	w.live.Directory(func(d *directory.Directory) {
 		for _, id := range stores {
-			if d.Holes() == 0 && d.Store(id).Replicas() == 0 {
-				n++
-			}
+			empty[id] = d.Holes() == 0 && d.Store(id).Replicas() == 0
 		}
 	})
-	return n
+	return empty
 }

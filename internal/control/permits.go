@@ -22,17 +22,19 @@ import (
 // maxPermitTime is the longest that a permit may keep a store's ranges at two replicas.
 const maxPermitTime = 24 * time.Hour
 
-// A selection names nodes by address, stores by id too, and all the stores of a rack.
+// A selection names nodes by address, stores by id too, all the stores of a rack, and all the nodes of a zone.
+// With both, it is the rack of that name in that zone.
 type selection struct {
-	names []string
-	rack  string
+	names      []string
+	rack, zone string
 }
 
 func readSelection(p *httpapi.Params) (sel selection, holder string) {
 	sel.names = p.Strings("nodes")
 	sel.rack, _ = p.String("rack")
-	if len(sel.names) == 0 && sel.rack == "" {
-		p.Fail(`give "nodes", each an address or a store's id, or "rack"`)
+	sel.zone, _ = p.String("zone")
+	if len(sel.names) == 0 && sel.rack+sel.zone == "" {
+		p.Fail(`give "nodes", each an address or a store's id, or "rack" or "zone"`)
 	}
 	if holder, _ = p.String("holder"); len(holder) > maxNameBytes {
 		p.Fail(`"holder" must be at most %d bytes long`, maxNameBytes)
@@ -45,17 +47,22 @@ func (sel selection) among(all []permits.Node) ([]permits.Node, error) {
 	named := func(n permits.Node, name string) bool {
 		return name == n.Address || n.Store != 0 && name == strconv.FormatUint(n.Store, 10)
 	}
-	inRack := func(n permits.Node) bool { return sel.rack != "" && n.Rack == sel.rack }
+	inPlace := func(n permits.Node) bool {
+		return sel.rack+sel.zone != "" && n.Rack == cmp.Or(sel.rack, n.Rack) && n.Zone == cmp.Or(sel.zone, n.Zone)
+	}
 	for _, name := range sel.names {
 		if !slices.ContainsFunc(all, func(n permits.Node) bool { return named(n, name) }) {
 			return nil, httpapi.NotFound("there is no node %q: give its advertised address or a store's id, as `rangefeed status --all` lists them", name)
 		}
 	}
-	if sel.rack != "" && !slices.ContainsFunc(all, inRack) {
+	if sel.zone != "" && !slices.ContainsFunc(all, func(n permits.Node) bool { return n.Zone == sel.zone }) {
+		return nil, errNoZone(sel.zone)
+	}
+	if sel.rack != "" && !slices.ContainsFunc(all, inPlace) {
 		return nil, httpapi.NotFound("no store is in rack %q: `rangefeed status --all` lists the racks", sel.rack)
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(n permits.Node) bool {
-		return !inRack(n) && !slices.ContainsFunc(sel.names, func(name string) bool { return named(n, name) })
+		return !inPlace(n) && !slices.ContainsFunc(sel.names, func(name string) bool { return named(n, name) })
 	}), nil
 }
 

@@ -212,7 +212,7 @@ func (rec *rangeRecovery) replace(ctx context.Context, plan salvage.Plan, timeli
 	stores := rec.remaining()
 	var takers []salvage.Store
 	for _, store := range stores {
-		takers = append(takers, salvage.Store{ID: store.Id, Rack: store.Rack, Unfit: store.State != pb.StoreInfo_STATE_ACTIVE || store.ShortOfRoom || store.Damaged})
+		takers = append(takers, salvage.Store{ID: store.Id, Rack: store.Rack, Zone: store.Zone, Unfit: store.State != pb.StoreInfo_STATE_ACTIVE || store.ShortOfRoom || store.Damaged})
 	}
 	for _, gap := range plan.Gaps {
 		rec.node.Log.Warn("recovering keys that had lost their quorum", "keys", gap.Span, "from_store", pb.StoreOf(gap.Source.GetId()), "lost_stores", rec.lost)

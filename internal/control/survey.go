@@ -21,11 +21,11 @@ const maxCaptureLag = 2 * time.Second
 // listNodes returns the stores and capture nodes as they have last described themselves, and the control nodes that this one has heard.
 func (s *server) listNodes() (nodes []permits.Node) {
 	for address, run := range s.quorum.Runs() {
-		nodes = append(nodes, permits.Node{Role: permits.Control, Address: address, Run: run})
+		nodes = append(nodes, permits.Node{Role: permits.Control, Address: address, Zone: s.quorum.ZoneOf(address), Run: run})
 	}
 	resolved := s.live.Oldest().Resolved
 	for _, c := range s.live.Captures() {
-		n := permits.Node{Role: permits.Capture, Address: c.Info.Address, Shard: shardOf(c), Run: c.Run, Stopped: !c.Up}
+		n := permits.Node{Role: permits.Capture, Address: c.Info.Address, Zone: c.Info.Zone, Shard: shardOf(c), Run: c.Run, Stopped: !c.Up}
 		if !c.Up {
 			n.Unfit = "is down"
 		} else if c.Unmoved || resolved.Sub(timestamp.TS(c.Checkpoint)) > maxCaptureLag {
@@ -44,7 +44,7 @@ func (s *server) listNodes() (nodes []permits.Node) {
 			if store.Gone() || s.cfg.Placement.Lost(store, 0, time.Now()) && d.Holes() == 0 && d.Store(store.Id).Replicas() == 0 {
 				continue
 			}
-			n := permits.Node{Role: permits.Store, Address: store.Address, Store: store.Id, Rack: store.Rack, Full: store.Full}
+			n := permits.Node{Role: permits.Store, Address: store.Address, Store: store.Id, Rack: store.Rack, Zone: store.Zone, Full: store.Full}
 			n.Run, n.Stopped = stats[store.Id].GetRun(), stats[store.Id].GetStopping()
 			if !store.Up {
 				n.Unfit = "is down: start it, or wait until its replicas have been replaced"
@@ -86,7 +86,7 @@ func (s *server) survey(ctx context.Context) (*permits.Survey, error) {
 		}
 	}
 	for _, p := range s.quorum.CallRoll(ctx) {
-		n := permits.Node{Role: permits.Control, Address: p.Address, Run: runs[p.Address]}
+		n := permits.Node{Role: permits.Control, Address: p.Address, Zone: s.quorum.ZoneOf(p.Address), Run: runs[p.Address]}
 		n.Stopped = !p.Up && !s.quorum.HeardSince(p.Address, began) || s.quorum.Runs()[p.Address] != n.Run
 		if !p.Up {
 			n.Unfit = "is down or out of touch: see `rangefeed status`"

@@ -60,14 +60,18 @@ func (s *store) pushAnyWay(ctx context.Context, to uint64, req *pb.PushRequest) 
 	return r.response, r.err
 }
 
-// thirdStores guesses ways between two stores: one in the rack of neither, since the link
-// between their racks may be what is broken, and one of the rest, since that rack may be down.
+// thirdStores guesses ways between two stores: one in the zone or rack of neither, since the link
+// between theirs may be what is broken, and one of the rest, since that third one may be down.
 func thirdStores(stores map[uint64]*pb.StoreInfo, from, to uint64) (ways []uint64) {
 	var apart, beside []uint64
+	place := (*pb.StoreInfo).GetRack
+	if stores[from].GetZone() != stores[to].GetZone() {
+		place = (*pb.StoreInfo).GetZone
+	}
 	for id, store := range stores {
 		switch {
 		case id == from || id == to || !store.Reachable():
-		case store.Rack == stores[from].GetRack() || store.Rack == stores[to].GetRack():
+		case place(store) == place(stores[from]) || place(store) == place(stores[to]):
 			beside = append(beside, id)
 		default:
 			apart = append(apart, id)

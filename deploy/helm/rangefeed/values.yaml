@@ -9,7 +9,7 @@ insecure: false
 
 clusterDomain: cluster.local
 # The label of Kubernetes nodes that says which can fail together. No two control nodes share
-# a value, and nor do the capture nodes of a shard.
+# a value, and nor do the capture nodes of a shard. With this default, its values are also the nodes' --zone.
 topologyKey: topology.kubernetes.io/zone
 
 control:

@@ -40,6 +40,8 @@ type Config struct {
 	Roster    func() *pb.RosterRecord
 	// Stores is like live.State.Stores, and adds the permits.
 	Stores func() []placement.Store
+	// Orders, if set, returns the operators' standing orders.
+	Orders func() *pb.PlacementOrders
 	// Permitted reports whether a store has a permit to stop.
 	Permitted func(store uint64) bool
 	// Dial returns a shared connection.
@@ -94,6 +96,9 @@ func (m *Mover) plan(f func(*placement.Planner, *directory.Directory)) {
 
 func (m *Mover) observeLocked() {
 	m.observed = time.Now()
+	if m.cfg.Orders != nil {
+		m.planner.Obey(m.cfg.Orders())
+	}
 	m.planner.Observe(m.observed, m.cfg.Stores())
 }
 

@@ -40,6 +40,7 @@ type Node struct {
 	// Store and Rack are a store's, and Shard a capture node's.
 	Store       uint64
 	Rack, Shard string
+	Zone        string
 	// Run changes with each planned stop of the node, and not with a crash. It is 0 if control has not heard from the node.
 	Run uint64
 	// Stopped says that the node may have had a planned stop since it gave its Run. Its mere return could then end a permit.

@@ -19,6 +19,9 @@ func (p *Planner) WhyNoRepair() string {
 		if p.stores[id].planned {
 			continue
 		}
+		if p.orders.GetPaused() && p.dir.Store(uint64(id)).Replicas() > 0 {
+			return fmt.Sprintf("no range can leave store %d until `rangefeed repair resume`", id)
+		}
 		for _, r := range p.dir.Store(uint64(id)).Ranges {
 			if looks++; looks > rangesToExplain {
 				return ""
@@ -55,7 +58,7 @@ func (p *Planner) whyNoPlace(r *directory.Range) string {
 		case !s.sound():
 			reason = "slow or ailing"
 		default:
-			reason = "in the wrong rack, or not paired with its other stores"
+			reason = "in the wrong zone or rack, or not paired with its other stores"
 		}
 		if len(byReason[reason]) < shown {
 			byReason[reason] = append(byReason[reason], s.Id)

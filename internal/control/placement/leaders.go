@@ -3,12 +3,14 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
 )
 
 // Every leader that moves parks its range's requests, misroutes its clients and restarts its
 // subscriptions. If moves grew with slowness they would feed it. So all that are made for slowness
 // or for balance come out of one budget for the whole cluster. Requests, drains and planned stops do not,
-// and nor do stores that capture has not heard for some seconds, since every feed stands until the last of their leaders has moved.
+// nor does a slow zone, for which the budget would need a quarter of an hour, and nor do stores that capture has not heard for some seconds, since every feed stands until the last of their leaders has moved.
 
 const (
 	// The budget holds one store's share of the leaders, or one in budgetDivisor of all
@@ -24,6 +26,10 @@ const (
 	evacuationTime = 5 * time.Second
 	// lingerTime is how long a store that capture does not hear is given, before its ranges are taken one by one.
 	lingerTime = 500 * time.Millisecond
+	// A zone has at least one in zoneDivisor of the stores.
+	zoneDivisor = 6
+	// zoneEvacuationTime is how long the orders to the stores of a slow zone are spread over.
+	zoneEvacuationTime = 10 * time.Second
 )
 
 // A leaderBudget is a token bucket of leader moves. The zero value is full.
@@ -49,6 +55,40 @@ func (p *Planner) lingers(s *store) bool {
 	return s.Unheard && lingerTime <= since && since < evacuationTime
 }
 
+// slowZone returns a zone of which most stores have lately been slow for a lasting spell, and how many it has.
+// Without zones it may be a rack that is as large. One that leads less than the whole budget is left to that.
+func (p *Planner) slowZone() (name string, size int) {
+	type tally struct{ all, slow, replicas int }
+	zones, at := map[string]tally{}, p.plan.widest()
+	for _, id := range p.plan.ids {
+		s := p.at(id)
+		t := zones[s.site[at]]
+		if t.all, t.replicas = t.all+1, t.replicas+s.replicas; !s.SlowSince.IsZero() && p.now.Sub(s.SlowSince) >= lastingSpell {
+			t.slow++
+		}
+		zones[s.site[at]] = t
+	}
+	for _, id := range p.plan.ids {
+		name := p.at(id).site[at]
+		if t := zones[name]; 2*t.slow > t.all && t.slow > 1 && zoneDivisor*t.all >= len(p.plan.ids) && float64(t.replicas/directory.Replicas) > p.leaderMoves.size {
+			return name, t.all
+		}
+	}
+	return "", 0
+}
+
+// takeZoneTurn reports whether one more store of a slow zone of that size may be given its order now.
+func (p *Planner) takeZoneTurn(size int) bool {
+	if earliest := p.now.Add(-time.Second); p.zoneTurn.Before(earliest) {
+		p.zoneTurn = earliest
+	}
+	if p.zoneTurn.After(p.now) {
+		return false
+	}
+	p.zoneTurn = p.zoneTurn.Add(zoneEvacuationTime / time.Duration(size))
+	return true
+}
+
 // Evacuations returns the slow stores that should now be ordered to hand over all that they
 // lead. One order does for a whole store, since a slow one would take long over many.
 // The store that has been slow for longest goes first.
@@ -61,8 +101,13 @@ func (p *Planner) Evacuations() (stores []uint64) {
 	}
 	slices.SortStableFunc(due, func(a, b *store) int { return a.SlowSince.Compare(b.SlowSince) })
 	waiting := false // Some store waits for the budget, and no later one may spend it.
+	zone, size := p.slowZone()
 	for _, s := range due {
-		if lasting := p.now.Sub(s.SlowSince) >= lastingSpell; !lasting || !s.Unheard {
+		if size > 0 && s.site[p.plan.widest()] == zone {
+			if !s.Unheard && !p.takeZoneTurn(size) {
+				continue
+			}
+		} else if lasting := p.now.Sub(s.SlowSince) >= lastingSpell; !lasting || !s.Unheard {
 			if waiting = waiting || !p.leaderMoves.affordsEvacuation(s.leaders) || !lasting && !p.leaderMoves.hasReserve(); waiting {
 				continue
 			}

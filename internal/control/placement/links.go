@@ -81,7 +81,7 @@ func (p *Planner) mendTo(r *directory.Range, reason Reason) *Task {
 		return NewTask(reason, p.goal(r, to), r)
 	}
 	for _, voter := range r.Voters {
-		if id := pb.StoreOf(voter); p.at(id).fit() && !p.at(id).Damaged && p.canFill(id, r, to) {
+		if id := pb.StoreOf(voter); p.at(id).mayLead() && !p.at(id).Damaged && p.canFill(id, r, to) {
 			return NewTask(reason, Goal{Leader: id}, r)
 		}
 	}

@@ -102,7 +102,7 @@ func (w *world) step(r *directory.Range, step *pb.StepRequest) {
 	if len(r.OldVoters()) != 3 || len(r.NewVoters()) != 3 || !r.VoterOn(r.Leader) || !w.up(r.Leader) || !r.QuorumOn(w.up) {
 		w.t.Fatalf("step %v left %v, led by %d", step.Step, r.Range, r.Leader)
 	}
-	if needed := w.neededRacks(r); neededBefore == nil && needed != nil && RacksUp(w.stores) >= 3 {
+	if needed := w.neededRacks(r); neededBefore == nil && needed != nil && LayoutOf(w.stores).RacksUp() >= 3 {
 		w.t.Fatalf("step %v left %v without a quorum outside the racks %v", step.Step, r.Range, needed)
 	}
 }

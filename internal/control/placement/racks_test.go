@@ -10,7 +10,7 @@ import (
 )
 
 func (w *world) sharingRacks() int {
-	return w.dir.CountVoters(func(a, b uint64) bool { return SameRack(w.stores, a, b) })
+	return w.dir.CountVoters(LayoutOf(w.stores).SameRack)
 }
 
 // Store 1 is alone in its rack.

@@ -68,13 +68,14 @@ func (p *Planner) Move(r *directory.Range, from, to uint64) (*Task, error) {
 	if len(stay) < directory.Replicas-1 {
 		return nil, refuseForNow("range %d has too few replicas", r.Id)
 	}
-	// A move may leave the racks as bad as they are, but no worse. An outgoing voter's
+	// A move may leave the zones and racks as bad as they are, but no worse. An outgoing voter's
 	// place in its rack has already been given to another.
 	outgoing := slices.Contains(r.Outgoing, r.ReplicaOn(from))
-	apart := func(id uint64) bool {
-		shared := p.at(id).rack == p.at(stay[0]).rack || p.at(id).rack == p.at(stay[1]).rack
-		return !shared || p.plan.spread(stay[0], stay[1], id) || !outgoing && p.at(id).rack == p.at(from).rack
+	apartAt := func(l level, id uint64) bool {
+		after := p.apart(l, stay[0], stay[1], id)
+		return after > p.apart(l, stay[0], stay[1]) || after >= p.plan.apart[l] || !outgoing && p.at(id).site[l] == p.at(from).site[l]
 	}
+	apart := func(id uint64) bool { return apartAt(zoneLevel, id) && apartAt(rackLevel, id) }
 	if to != 0 {
 		if err := p.usable(to); err != nil {
 			return nil, err
@@ -82,11 +83,14 @@ func (p *Planner) Move(r *directory.Range, from, to uint64) (*Task, error) {
 		if p.lacksRoom(to, r) {
 			return nil, refuse("store %d is short of room on its disk", to)
 		}
-		if !apart(to) {
+		if !apartAt(zoneLevel, to) {
+			return nil, refuse("range %d would have two replicas in zone %q", r.Id, p.at(to).Zone)
+		}
+		if !apartAt(rackLevel, to) {
 			return nil, refuse("range %d would have two replicas on rack %q", r.Id, p.at(to).Rack)
 		}
 	} else if to = p.destination(r, stay, apart); to == 0 {
-		return nil, refuseForNow("no store is eligible for a replica of range %d: each holds one already, shares a rack with one, is short of room, or is down", r.Id)
+		return nil, refuseForNow("no store is eligible for a replica of range %d: each holds one already, shares a zone or rack with one, is short of room, or is down", r.Id)
 	}
 	return NewTask(Requested, p.goal(r, directory.NewCopyset(stay[0], stay[1], to)), r), nil
 }
@@ -128,7 +132,7 @@ func (p *Planner) Transfer(r *directory.Range, to uint64) (*Task, error) {
 		to = p.successor(r)
 	}
 	for _, voter := range r.Voters {
-		if id := pb.StoreOf(voter); to == 0 && id != r.Leader && p.usable(id) == nil {
+		if id := pb.StoreOf(voter); to == 0 && id != r.Leader && p.usable(id) == nil && !p.at(id).evacuated {
 			to = id
 		}
 	}
@@ -139,6 +143,8 @@ func (p *Planner) Transfer(r *directory.Range, to uint64) (*Task, error) {
 		return nil, refuse("range %d has no replica on store %d", r.Id, to)
 	case err != nil && to != r.Leader:
 		return nil, err
+	case p.at(to).evacuated && to != r.Leader:
+		return nil, refuse("store %d has been evacuated: end that first, with `rangefeed store evacuate --end`", to)
 	}
 	return NewTask(Requested, Goal{Leader: to}, r), nil
 }

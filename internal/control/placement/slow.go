@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -30,14 +29,17 @@ type spell struct{ first, last time.Time }
 // A Judge tells which stores are slow. It marks only one that stands out from the others,
 // so a busy machine or network, which delays all alike, marks none. The zero value is ready to use.
 type Judge struct {
-	// Rack, if set, returns the name of a store's rack.
-	Rack func(store uint64) string
+	// Rack and Zone, if set, return their names for a store.
+	Rack, Zone func(store uint64) string
 
 	behindSince map[uint64]time.Time
 	spells      map[uint64]spell // The latest of each store that is slow.
 	unheard     map[uint64]bool  // By some shard, at the last look.
 	spareable   bool             // The other stores could lead all that those do.
-	stores      int              // That are up.
+	sites       map[uint64]site  // Of the stores that are up.
+	// If spread, every range survives the loss of any one zone or rack, as widest says.
+	widest level
+	spread bool
 	// fewestUnheard is the lowest count of unheard stores since there were none, and gainedAt is when it last fell.
 	fewestUnheard int
 	gainedAt      time.Time
@@ -98,10 +100,10 @@ func (j *Judge) Accuse(id uint64, stats func(store uint64) *pb.StoreStats, now t
 }
 
 // mark reports whether a spell has only now begun. The others must be able to
-// carry the leaders, so a third of the stores at most are slow. But one that capture does not hear stops
-// every feed, which is worse than any load, so any that can be spared may be slow for that.
+// carry the leaders, so a third of the stores at most are slow, or one zone, however large. But one that capture
+// does not hear stops every feed, which is worse than any load, so any that can be spared may be slow for that.
 func (j *Judge) mark(id uint64, now time.Time) bool {
-	if exempt := j.Slow(id) || j.Unheard(id, now) && j.spareable; !exempt && len(j.spells) >= j.stores/3 {
+	if exempt := j.Slow(id) || j.Unheard(id, now) && j.spareable; !exempt && len(j.spells) >= len(j.sites)/3 && !j.oneFailure(id) {
 		return false
 	}
 	since := j.SlowSince(id, now)
@@ -109,22 +111,41 @@ func (j *Judge) mark(id uint64, now time.Time) bool {
 	return since.IsZero()
 }
 
-// canSpare reports whether some of the stores that are up are a minority, or lie within a few racks of three or more.
-// A range spans three racks, so however many stores those have, it has a voter in another.
-func (j *Judge) canSpare(some map[uint64]bool, up map[uint64]*pb.StoreStats, racks int) bool {
-	return 2*len(some) < len(up) || j.countRacks(maps.Keys(some)) <= racks && j.countRacks(maps.Keys(up)) >= directory.Replicas
+// oneFailure reports whether a store and the slow ones are one zone or rack, apart from a few strays.
+func (j *Judge) oneFailure(id uint64) bool {
+	return j.spread && mostlyTogether(j.sitesOf(append(slices.Collect(maps.Keys(j.spells)), id)), j.widest, len(j.sites))
 }
 
-func (j *Judge) countRacks(stores iter.Seq[uint64]) int {
-	racks := map[string]bool{}
-	for id := range stores {
-		var name string
-		if j.Rack != nil {
-			name = j.Rack(id)
+// canSpare reports whether some of the stores that are up are a minority, or lie within a few zones or racks of three or more.
+// A range spans three, so however many stores those have, it has a voter in another.
+func (j *Judge) canSpare(some map[uint64]bool, few int) bool {
+	return 2*len(some) < len(j.sites) || j.spread && countApart(j.sitesOf(slices.Collect(maps.Keys(some))), j.widest) <= few
+}
+
+func (j *Judge) sitesOf(stores []uint64) iter.Seq[site] {
+	return func(yield func(site) bool) {
+		for _, id := range stores {
+			if !yield(j.sites[id]) {
+				return
+			}
 		}
-		racks[rackOf(id, name)] = true
 	}
-	return len(racks)
+}
+
+// locate takes the stores that are up.
+func (j *Judge) locate(up []uint64) {
+	name := func(of func(uint64) string, id uint64) string {
+		if of == nil {
+			return ""
+		}
+		return of(id)
+	}
+	zoned := !slices.ContainsFunc(up, func(id uint64) bool { return name(j.Zone, id) == "" })
+	j.sites = make(map[uint64]site, len(up))
+	for _, id := range up {
+		j.sites[id] = siteOf(id, name(j.Zone, id), name(j.Rack, id), zoned)
+	}
+	j.widest, j.spread = widestLevel(j.sitesOf(up))
 }
 
 // Observe takes the latest stats of each store that is up, and the state of each capture node that is.
@@ -132,18 +153,18 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 	if j.spells == nil {
 		j.behindSince, j.spells = map[uint64]time.Time{}, map[uint64]spell{}
 	}
-	j.stores = len(stats)
 	syncTime := func(id uint64) time.Duration {
 		return time.Duration(min(stats[id].GetSyncDelayMicros(), uint64(time.Hour.Microseconds()))) * time.Microsecond
 	}
 	ids := slices.Sorted(maps.Keys(stats))
+	j.locate(ids)
 	var all []time.Duration
 	for _, id := range ids {
 		all = append(all, syncTime(id))
 	}
 	limit := max(slowSync, slowFactor*median(all))
 	cutOff, unheard := suspectedByMost(stats), j.unheardByAShard(stats, captures)
-	j.unheard, j.spareable = unheard, j.canSpare(unheard, stats, 2) // Two shards may stand at the two ends of a link.
+	j.unheard, j.spareable = unheard, j.canSpare(unheard, 2) // Two shards may stand at the two ends of a link.
 	j.noteGain(len(unheard), now)
 	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id]) }
 	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
@@ -159,13 +180,15 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 	}
 }
 
-// suspectedByMost returns the stores that over half of their peers have given up on.
+// suspectedByMost returns the stores that over half of their peers have given up on. One that has given up on all of
+// its peers has no say, or a zone that is cut off would be half of every other store's witnesses.
 func suspectedByMost(stats map[uint64]*pb.StoreStats) map[uint64]bool {
 	witnesses, suspicions, most := map[uint64]int{}, map[uint64]int{}, map[uint64]bool{}
 	for _, s := range stats {
+		deaf := !slices.ContainsFunc(s.GetPeers(), func(peer *pb.PeerStats) bool { return !peer.Suspected })
 		for _, peer := range s.GetPeers() {
 			witnesses[peer.StoreId]++
-			if peer.Suspected {
+			if peer.Suspected && (!deaf || len(s.Peers) == 1) {
 				suspicions[peer.StoreId]++
 			}
 		}
@@ -193,7 +216,7 @@ func (j *Judge) unheardByAShard(stats map[uint64]*pb.StoreStats, captures []*pb.
 			delete(missed, id)
 		}
 		s := shard{c.GetInfo().GetShard(), c.GetInfo().GetShards()}
-		if best, known := fewest[s]; (!known || len(missed) < len(best)) && j.canSpare(missed, stats, 1) {
+		if best, known := fewest[s]; (!known || len(missed) < len(best)) && j.canSpare(missed, 1) {
 			fewest[s] = missed
 		}
 	}

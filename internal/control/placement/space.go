@@ -15,6 +15,8 @@ const (
 	easyFill = 0.6
 	// A store above pressedFill gives replicas to any that is emptier by fillMargin, however few it has.
 	pressedFill, fillMargin = 0.7, 0.05
+	// No move takes a store above mostOfDisk of its whole disk. The rest is for the writes that go on meanwhile.
+	mostOfDisk = 0.85
 	// reclaimTime is about how long compactions may take to give back the space of a replica that has left.
 	reclaimTime = 5 * time.Minute
 )
@@ -22,6 +24,8 @@ const (
 // A disk predicts a store's fill from the sizes of its ranges, since what the store reports lags behind its moves.
 type disk struct {
 	capacity float64 // 0 if unknown.
+	// mostFill is the fill at which it has mostOfDisk, or is short of room if that comes first.
+	mostFill float64
 	// overhead is what the store takes beyond that, such as its Raft log.
 	overhead float64
 	// density is what it takes for each byte of its ranges.
@@ -38,6 +42,9 @@ const maxDensity = 2
 func (d *disk) observe(s Store, bytes int, elapsed time.Duration) {
 	if d.capacity = float64(s.UsedBytes + s.RoomBytes); s.RoomBytes == 0 && !s.ShortOfRoom {
 		d.capacity = 0
+	}
+	if d.mostFill = 1; d.capacity > 0 && s.FreeBytes > 0 {
+		d.mostFill = min(1, mostOfDisk*float64(s.UsedBytes+s.FreeBytes)/d.capacity)
 	}
 	density := cmp.Or(d.density, 1)
 	if bytes > 0 {
@@ -66,11 +73,14 @@ func (s *store) fill(more int) float64 {
 func (s *store) pressed() bool { return s.Full || s.fill(0) > pressedFill }
 
 // holds reports whether the store's disk could take a replica of r.
-func (s *store) holds(r *directory.Range) bool { return s.fill(int(r.Bytes)) <= 1 }
+func (s *store) holds(r *directory.Range) bool {
+	return s.capacity == 0 || s.fill(int(r.Bytes)) <= s.mostFill
+}
 
 // spares reports whether a move of r for balance leaves the receiver no more crowded than it need be.
+// Only a giver that already refuses its writers may take a receiver above mostOfDisk.
 func spares(from, to *store, r *directory.Range) bool {
-	return to.fill(int(r.Bytes)) <= max(easyFill, from.fill(-int(r.Bytes)))
+	return (from.Full || to.holds(r)) && to.fill(int(r.Bytes)) <= max(easyFill, from.fill(-int(r.Bytes)))
 }
 
 // relieves reports whether a move of r is worth making for the giver's space alone. A full store

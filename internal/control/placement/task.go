@@ -73,6 +73,7 @@ type Task struct {
 
 	rest     time.Duration // How long to leave the range alone afterwards.
 	direct   bool          // It is a move for balance that carries no replica along.
+	copies   uint64        // The bytes that it sends to new replicas.
 	charges  []charge
 	followed []uint64
 }
@@ -96,7 +97,7 @@ func NewTask(reason Reason, goal Goal, ranges ...*directory.Range) *Task {
 		for _, id := range goal.Voters {
 			if id != 0 && !r.VoterOn(id) {
 				t.charges = append(t.charges, charge{id, true, r.Bytes})
-				sender.move, sender.bytes = true, r.Bytes
+				sender.move, sender.bytes, t.copies = true, r.Bytes, t.copies+r.Bytes
 			}
 		}
 		t.charges = append(t.charges, sender)
@@ -132,6 +133,7 @@ func (p *Planner) Begin(t *Task) bool {
 	if t.Reason == Repair {
 		p.repairedAt = p.now
 	}
+	p.noteCopy(t)
 	for i, c := range t.charges {
 		if c.store >= uint64(len(p.stores)) {
 			t.charges[i].store = 0 // So that End finds the same budget.
@@ -156,7 +158,7 @@ func (p *Planner) affords(reason Reason, c charge) bool {
 	if !c.move {
 		return b.others < others
 	}
-	return b.moves < moves && (b.moves == 0 || b.movingBytes+c.bytes <= maxMovingBytes)
+	return p.mayCopy(reason) && b.moves < moves && (b.moves == 0 || b.movingBytes+c.bytes <= maxMovingBytes)
 }
 
 func (b *budget) spend(c charge, sign int) {

@@ -45,6 +45,12 @@ func (p *Planner) Upkeep() []*Task {
 					begin(p.evacuate(r))
 				}
 			}
+		} else if s.Up && s.evacuated && s.leaders > 0 {
+			for _, r := range p.dir.Store(s.Id).Ranges {
+				if r.Leader == s.Id && p.affords(Balance, charge{store: s.Id}) { // There is no hurry, and it may be a whole zone.
+					begin(p.evacuate(r))
+				}
+			}
 		}
 	}
 	for id := range p.stores {
@@ -121,7 +127,7 @@ func (p *Planner) evacuate(r *directory.Range) *Task {
 // successor returns the fit and undamaged follower with the fewest leaders, or 0.
 func (p *Planner) successor(r *directory.Range) (best uint64) {
 	for _, voter := range r.Voters {
-		if id := pb.StoreOf(voter); id != r.Leader && p.at(id).fit() && !p.at(id).Damaged && (best == 0 || p.at(id).leaders < p.at(best).leaders) {
+		if id := pb.StoreOf(voter); id != r.Leader && p.at(id).mayLead() && !p.at(id).Damaged && (best == 0 || p.at(id).leaders < p.at(best).leaders) {
 			best = id
 		}
 	}
@@ -139,9 +145,9 @@ func (p *Planner) mend(r *directory.Range) *Task {
 	if r.VotersThat(p.plan.unplanned) > 0 {
 		reason = Repair
 	}
-	// Sharing a rack is too dangerous to wait for the range to settle, even in the middle of a move.
-	urgent := reason == Repair || p.sharesARack(r.OldVoters()) || p.sharesARack(r.NewVoters())
-	if !r.QuorumOn(func(id uint64) bool { return p.at(id).Up }) || !urgent && !p.still(r) || !p.affords(reason, charge{store: r.Leader, move: true}) {
+	// Sharing a zone or rack is too dangerous to wait for the range to settle, even in the middle of a move.
+	urgent := reason == Repair || p.crowded(r.OldVoters()) || p.crowded(r.NewVoters())
+	if !r.QuorumOn(func(id uint64) bool { return p.at(id).Up }) || !urgent && !p.still(r) || !p.affords(reason, charge{store: r.Leader, move: !r.Joint()}) {
 		return nil
 	}
 	// A rest keeps three voters where they were put, but not joint consensus or a learner. A split
@@ -199,20 +205,38 @@ func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(direct
 		}
 	}
 	if !found {
-		for _, c := range p.lightest() {
-			if allowed(c) && !slices.ContainsFunc(c[:], func(id uint64) bool { return p.lacksRoom(id, r) }) {
-				return c, true
-			}
-		}
+		return p.lightestFor(r, allowed)
 	}
 	return best, found
 }
 
+// lightestFor returns the least loaded of all planned copysets that could take a range.
+func (p *Planner) lightestFor(r *directory.Range, allowed func(directory.Copyset) bool) (best directory.Copyset, found bool) {
+	if r.Bytes >= p.tooLarge { // When the disks are full, every range of a lost rack comes here in every pass.
+		return best, false
+	}
+	anyRoom := false
+	for _, c := range p.plan.copysets {
+		if p.fit(c) && !slices.ContainsFunc(c[:], func(id uint64) bool { return p.lacksRoom(id, r) }) {
+			if anyRoom = true; (!found || p.loadOf(c) < p.loadOf(best)) && allowed(c) {
+				best, found = c, true
+			}
+		}
+	}
+	if !anyRoom {
+		p.tooLarge = r.Bytes
+	}
+	return best, found
+}
+
+func (p *Planner) loadOf(c directory.Copyset) int {
+	return p.at(c[0]).load() + p.at(c[1]).load() + p.at(c[2]).load()
+}
+
 // lightest returns the planned copysets of fit stores that have room, the least loaded first.
 func (p *Planner) lightest() []directory.Copyset {
-	load := func(c directory.Copyset) int { return p.at(c[0]).load() + p.at(c[1]).load() + p.at(c[2]).load() }
 	all := slices.DeleteFunc(slices.Clone(p.plan.copysets), func(c directory.Copyset) bool { return !p.fit(c) })
-	slices.SortStableFunc(all, func(a, b directory.Copyset) int { return cmp.Compare(load(a), load(b)) })
+	slices.SortStableFunc(all, func(a, b directory.Copyset) int { return cmp.Compare(p.loadOf(a), p.loadOf(b)) })
 	return all
 }
 
@@ -225,7 +249,7 @@ func (p *Planner) goal(r *directory.Range, to directory.Copyset) Goal {
 	g := Goal{Voters: to}
 	if !to.Has(r.Leader) {
 		for _, id := range to {
-			if p.at(id).fit() && (g.Leader == 0 || p.at(id).leaders < p.at(g.Leader).leaders) {
+			if p.at(id).mayLead() && (g.Leader == 0 || p.at(id).leaders < p.at(g.Leader).leaders) {
 				g.Leader = id
 			}
 		}

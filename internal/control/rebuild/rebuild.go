@@ -175,7 +175,7 @@ func (p *Plan) makeRoster(offers []*pb.StoreOffer, byID map[uint64]*pb.StoreOffe
 		}
 		e := &pb.RosterRecord_Entry{Info: &pb.StoreInfo{Id: id, Incarnation: starts[id], Version: r.Version}}
 		if o := byID[id]; o != nil {
-			e.Info.Address, e.Info.Rack, e.Info.Build, e.Counter = o.Join.Address, o.Join.Rack, o.Join.Build, o.Join.Counter
+			e.Info.Address, e.Info.Rack, e.Info.Zone, e.Info.Build, e.Counter = o.Join.Address, o.Join.Rack, o.Join.Zone, o.Join.Build, o.Join.Counter
 		} else {
 			e.Info.State, e.Info.Lost, p.Missing = pb.StoreInfo_STATE_DISPLACED, true, append(p.Missing, id)
 		}

@@ -9,11 +9,12 @@ import (
 
 // This file is control's half of package store/parting.
 
-// maxPartings keeps them within about 40 KiB of the record. A store whose parting finds no room restarts as if it had not parted.
-const maxPartings = 2048
+// maxPartings keeps them within about 90 KiB of the record, and has room for the peers of a zone of 256 stores, at 24 each.
+// A store whose parting finds no room restarts as if it had not parted.
+const maxPartings = 6144
 
 // MayBeginAbsences reports whether few enough stores are down. If many seem to be, the
-// fault is more likely control's own, and all their partings would only load it further.
+// fault is more likely control's own, and all their partings would only load it further. One zone may be more.
 func MayBeginAbsences(down, all int) bool { return 3*down <= all }
 
 // BeginAbsence lets a store's peers part from it.

@@ -18,8 +18,10 @@ type Store struct {
 	ID uint64
 	// Rack is empty for a rack of its own.
 	Rack string
+
 	// Unfit says that it is draining, damaged or short of room, and so is the last choice.
 	Unfit bool
+	Zone  string
 }
 
 // Orders are the replacements that each store is to make, by its id.
@@ -59,7 +61,7 @@ func (p Plan) Orders(stores []Store, firstID uint64, lostUntil timestamp.TS) (de
 // chooseStores returns the stores of one new range, with that of its source first, if it has one.
 // It spreads the copying over many stores. Placement brings the ranges back to its own plan later.
 func chooseStores(stores []Store, source uint64, given map[uint64]int) (chosen []Store) {
-	const isSource, fits, sharesRack, unfit, taken = 0, 1, 2, 3, 4
+	const isSource, fits, sharesZone, sharesRack, unfit, taken = 0, 1, 2, 3, 4, 5
 	rank := func(s Store) int {
 		switch {
 		case slices.Contains(chosen, s):
@@ -68,8 +70,10 @@ func chooseStores(stores []Store, source uint64, given map[uint64]int) (chosen [
 			return isSource
 		case s.Unfit:
 			return unfit
-		case s.Rack != "" && slices.ContainsFunc(chosen, func(other Store) bool { return other.Rack == s.Rack }):
+		case s.Rack != "" && slices.ContainsFunc(chosen, func(other Store) bool { return other.Rack == s.Rack && other.Zone == s.Zone }):
 			return sharesRack
+		case s.Zone != "" && slices.ContainsFunc(chosen, func(other Store) bool { return other.Zone == s.Zone }):
+			return sharesZone
 		}
 		return fits
 	}

@@ -82,7 +82,7 @@ func TestNewRangesBeginAtTheirSourceAndSpanRacks(t *testing.T) {
 	if plan.Obstacle != nil {
 		t.Fatal(plan.Obstacle)
 	}
-	_, create := plan.Orders([]Store{{2, "a", false}, {3, "b", true}, {4, "b", false}, {5, "c", false}, {1, "a", true}}, 10, 0)
+	_, create := plan.Orders([]Store{{2, "a", false, ""}, {3, "b", true, ""}, {4, "b", false, ""}, {5, "c", false, ""}, {1, "a", true, ""}}, 10, 0)
 	if len(create) != 1 || len(create[1]) != 1 || len(create[1][0].Ranges) != 2 {
 		t.Fatalf("one replica must become two ranges in one step, and the orders are %v", create)
 	}

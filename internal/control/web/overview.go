@@ -22,6 +22,7 @@ type overview struct {
 	Leaderless       int              `json:"leaderless"`
 	UnderReplicated  int              `json:"under_replicated"`
 	Racks            int              `json:"racks"`
+	Zones            []zone           `json:"zones"`
 	ChangesPerSecond uint64           `json:"changes_per_second"`
 	HistoryMs        *int64           `json:"history_ms"` // Nil while nothing has been collected.
 	History          []sample         `json:"history"`
@@ -59,7 +60,7 @@ type capture struct {
 func (h *history) overview(r Reading) *overview {
 	o := &overview{
 		At: r.Now.Time().UnixMilli(), Ready: r.Ready, Oracle: r.Oracle, Verdict: r.judge(),
-		Ranges: r.Ranges, Leaderless: r.Leaderless, UnderReplicated: r.UnderReplicated, Racks: r.Racks,
+		Ranges: r.Ranges, Leaderless: r.Leaderless, UnderReplicated: r.UnderReplicated, Racks: r.Racks, Zones: r.zones(),
 		History: append(slices.Clone(h.samples), r.sample()), Consumers: h.consumers(r), Sinks: r.sinks(),
 		Cells: []cell{}, Stores: []store{}, Captures: []capture{},
 		ClusterVersion: r.ClusterVersion, Builds: r.Builds,

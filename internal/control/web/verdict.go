@@ -25,11 +25,16 @@ type verdict struct {
 
 func (r Reading) judge() verdict {
 	v := r.judgeCheckpoint()
-	if links := r.DescribeLinks(); links != "" {
-		v.Detail = "The network is broken " + links + ". " + v.Detail
-		if v.Tone == "good" {
+	warn := func(sentence string) {
+		if v.Detail = sentence + " " + v.Detail; v.Tone == "good" {
 			v.Tone = "slow"
 		}
+	}
+	if sentence := r.warnOfZones(); sentence != "" {
+		warn(sentence)
+	}
+	if links := r.DescribeLinks(); links != "" {
+		warn("The network is broken " + links + ".")
 	}
 	return v
 }

@@ -32,6 +32,7 @@ type Config struct {
 	Controls int // Default 1.
 	Stores   int // Default 3.
 	Racks    int // Store i is in rack "r<i mod Racks + 1>". With 0, each is a rack of its own.
+	Zones    int // Node i of each role is in zone "z<i mod Zones + 1>", but the capture nodes of a shard take turns. With 0, none has a zone.
 	Captures int // May be 0.
 	Shards   int // Capture node i serves shard i mod Shards. With 0 or 1, each serves all keys.
 
@@ -150,6 +151,12 @@ func (c *Cluster) Add(role Role) (n *Node, err error) {
 		n.Rack = name // It stands for a machine of its own.
 	case role == Capture && c.cfg.Shards > 1:
 		n.Shard = fmt.Sprintf("%d/%d", i%c.cfg.Shards, c.cfg.Shards)
+	}
+	if turn := i; c.cfg.Zones > 0 {
+		if shards := max(c.cfg.Shards, 1); role == Capture {
+			turn = i/shards + i%shards
+		}
+		n.Zone = fmt.Sprintf("z%d", turn%c.cfg.Zones+1)
 	}
 	if c.cfg.Customize != nil {
 		c.cfg.Customize(n)

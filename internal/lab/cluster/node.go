@@ -34,7 +34,7 @@ type Node struct {
 	Listen, Advertise         string
 	PeerListen, PeerAdvertise string   // Only with several control nodes.
 	Control                   []string // Replaces the control nodes' advertised addresses for this node.
-	Rack, Shard               string
+	Zone, Rack, Shard         string
 	Args                      []string // Extra flags.
 	Env                       []string // Extra NAME=value pairs.
 	// Confine, if set, runs on the thread that starts the process, which inherits
@@ -104,6 +104,7 @@ func (n *Node) CommandLine() []string {
 	flag("--data", n.Dir)
 	flag("--listen", n.Listen)
 	flag("--advertise", n.Advertise)
+	flag("--zone", n.Zone)
 	flag("--rack", n.Rack)
 	flag("--shard", n.Shard)
 	switch {

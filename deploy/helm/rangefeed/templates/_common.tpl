@@ -3,6 +3,11 @@
 {{ .Release.Name }}.{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}
 {{- end }}
 
+{{/* It is not empty if the racks are availability zones. */}}
+{{- define "rangefeed.zoned" -}}
+{{ if eq .Values.topologyKey "topology.kubernetes.io/zone" }}true{{ end }}
+{{- end }}
+
 {{/* The control nodes' addresses. It takes the root and a port. */}}
 {{- define "rangefeed.controls" -}}
 {{- range $i := until 3 }}{{ if $i }},{{ end }}{{ $.root.Release.Name }}-control-{{ $i }}.{{ include "rangefeed.domain" $.root }}:{{ $.port }}{{ end }}
@@ -84,6 +89,10 @@ spec:
       env:
         - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
         - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+        {{- if and (include "rangefeed.zoned" .root) (has .role (list "control" "capture")) }}
+        # Kubernetes copies this label from the node to the pod. Before version 1.35 it may not, and the variable is then empty.
+        - {name: RANGEFEED_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
+        {{- end }}
         {{- if eq .role "control" }}
         # These are for the verbs that an operator runs with "kubectl exec".
         - {name: RANGEFEED_CONTROL, value: {{ include "rangefeed.controls" (dict "root" .root "port" 7400) | quote }}}

@@ -37,13 +37,13 @@ function drawStores(stores) {
   const chip = s => {
     const bar = element("div", "bar");
     bar.style.setProperty("--share", `${100 * s.leaders / Math.max(s.replicas, 1)}%`);
-    const active = s.state === "active", state = active ? duration(s.lag_ms) : s.state;
+    const active = s.state === "active" && !s.evacuated, state = active ? duration(s.lag_ms) : s.state === "active" ? "evacuated" : s.state;
     const e = element("div", `store ${!s.up ? "bad" : active ? tone(s.lag_ms) : s.state === "slow" ? "slow" : "other"}`,
       element("span", "", state), element("b", "", s.id), element("small", "", `leads ${count(s.leaders)} of ${count(s.replicas)}`), bar);
     e.title = `Store ${s.id} at ${s.address}: ${state}, leads ${count(s.leaders)} of ${count(s.replicas)}`;
     return e;
   };
-  const racks = [...Map.groupBy(stores, s => s.rack || "no rack")].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  const racks = [...Map.groupBy(stores, s => (s.zone ? `${s.zone} / ` : "") + (s.rack || "no rack"))].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
   $("racks").className = stores.length > mostStoresInFull ? "dense" : "";
   $("racks").replaceChildren(...racks.map(([name, members]) =>
     element("div", "rack", element("small", "", name), element("div", "", ...members.map(chip)))));
@@ -64,6 +64,8 @@ const captureRow = c => [
   c.up && c.lag_ms != null ? cell(tone(c.lag_ms), duration(c.lag_ms)) : cell(c.up ? "slow" : "bad", c.up ? "starting" : "down"),
   count(c.changes_per_second), bytes(c.memory_bytes), bytes(c.disk_bytes),
 ];
+
+const zoneRow = z => [titled(z.name, ""), count(z.leaders), cell(z.down ? "bad" : z.loss_survived ? "" : "slow", z.text)];
 
 const waitSteps = ["fence", "stamps", "quorum", "lock", "stream", "leader"];
 
@@ -122,6 +124,8 @@ function draw(o) {
   drawTiles(o);
   drawChart($("chart"), $("chart-legend"), o.history, o.at);
   keyspace.draw(o.cells);
+  $("zones").parentElement.hidden = o.zones.length === 0;
+  drawTable($("zones"), ["Zone", "Leaders", "State"], o.zones.map(zoneRow), "");
   drawStores(o.stores);
   drawTable($("waits"), ["Capture node", "Next fence", "Stamps", "Quorum", "Lock", "Stream", "New leader", "Longest wait"],
     o.captures.filter(c => c.waits).map(waitRow), "No capture node has made a checkpoint.");

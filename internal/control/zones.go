@@ -1,0 +1,103 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func errNoZone(name string) error {
+	return httpapi.NotFound("no node is in zone %q: `rangefeed status` lists the zones", name)
+}
+
+// heardControls describes the control nodes that this one has heard, without asking them.
+func (s *server) heardControls() (controls []adminapi.Control) {
+	for _, address := range s.quorum.Addresses() {
+		controls = append(controls, adminapi.Control{Address: address, Zone: s.quorum.ZoneOf(address), Up: s.quorum.Up(address)})
+	}
+	return controls
+}
+
+// describeZones adds the zones to a status that has its stores and capture nodes. A node without a zone may be in any.
+func (s *server) describeZones(status *adminapi.Status, controls []adminapi.Control) {
+	names := map[string]bool{}
+	for _, store := range status.Stores {
+		names[store.Zone] = true
+	}
+	for _, c := range controls {
+		names[c.Zone] = true
+	}
+	for _, c := range status.Captures {
+		names[c.Zone] = names[c.Zone] || c.Up
+	}
+	if maps.DeleteFunc(names, func(name string, inUse bool) bool { return name == "" || !inUse }); len(names) == 0 {
+		return
+	}
+	stores := s.live.Stores(s.roster.Local())
+	for _, store := range stores {
+		if store.State == pb.StoreInfo_STATE_ACTIVE && store.Zone == "" {
+			status.Unzoned = append(status.Unzoned, store.Id)
+		}
+	}
+	down, _ := placement.DownZones(stores)
+	awaited := placement.AwaitedZones(stores, s.orders.Local())
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		zone := adminapi.Zone{Name: name, Down: slices.Contains(down, name), Awaited: slices.Contains(awaited, name)}
+		for _, store := range status.Stores {
+			if store.Zone == name {
+				if zone.Stores, zone.Leaders = zone.Stores+1, zone.Leaders+store.Leaders; store.Up {
+					zone.StoresUp++
+				}
+			}
+		}
+		risks := []string{s.riskToRanges(name, stores), riskToControl(name, controls, s.quorum.Size()), riskToFeed(name, status.Captures)}
+		zone.Risks = slices.DeleteFunc(risks, func(risk string) bool { return risk == "" })
+		zone.LossSurvived = len(zone.Risks) == 0
+		status.Zones = append(status.Zones, zone)
+	}
+}
+
+// outside reports whether a node's zone is known to be another than the one that is lost.
+func outside(zone, lost string) bool { return zone != "" && zone != lost }
+
+func (s *server) riskToRanges(lost string, stores []placement.Store) (risk string) {
+	gone := func(id uint64) bool {
+		return id == 0 || id > uint64(len(stores)) || !stores[id-1].Up && !stores[id-1].CutOff || !outside(stores[id-1].Zone, lost)
+	}
+	s.live.Directory(func(d *directory.Directory) {
+		if n := d.CountVoters(func(a, b uint64) bool { return gone(a) && gone(b) }); n > 0 {
+			risk = fmt.Sprintf("%d ranges have no quorum that is up in other zones", n)
+		} else if d.Holes() > 0 && d.Len() > 0 {
+			risk = "the replicas of some keys are not known"
+		}
+	})
+	return risk
+}
+
+func riskToControl(lost string, controls []adminapi.Control, size int) string {
+	left := 0
+	for _, c := range controls {
+		if c.Up && outside(c.Zone, lost) {
+			left++
+		}
+	}
+	if 2*left > size {
+		return ""
+	}
+	return fmt.Sprintf("only %d of %d control nodes are up in other zones", left, size)
+}
+
+// riskToFeed finds none in a cluster that has no capture node.
+func riskToFeed(lost string, captures []adminapi.Capture) string {
+	left := slices.DeleteFunc(slices.Clone(captures), func(c adminapi.Capture) bool { return !outside(c.Zone, lost) })
+	if _, whole := adminapi.MissingShards(left); whole || len(captures) == 0 {
+		return ""
+	}
+	return "some keys have no capture node that is up in another zone"
+}
