@@ -5,3 +5,90 @@
 1. At 250,000 commits a second, how much of the lag is the usual store's, and how much is the last few stores'? Why are those last?
 2. How long do nodes on shared machines really stall? The design of the log of decisions rests on a length that was fitted, and never measured.
 3. What grows while a lost rack takes the cluster from 250,000 commits a second to 56,000? No run on one machine has shown that fall reliably.
+
+**The answers.** Nine stores in ten are within 50 ms of the newest. The last is about 500 ms behind, and seconds at p99, because it is saturated for tens of seconds on a starved machine and keeps its leaders.
+Stores hardly stall at all, which is not what we had assumed. And a lost rack does not collapse the cluster by itself: a slow machine under the oracle does.
+
+## The runs
+
+There were two runs of `deploy/bench-hosts.sh`, one after the other, of the build just after `27ce5810`, whose commit path is that of `c8955f36`. They had 400 stores, 150,000 ranges and 250,000 commits a second, which is the full size.
+The 238 shared VMs had 1,134 cores: three stores on each machine of six cores, 80 generators, twelve capture nodes and nine readers. Every packet passed through a tunnel in user space, with a least round trip of 2 ms.
+The stores' machines lost 10% of their time to other tenants at the median, 30% at the 90th percentile and 67% at the worst.
+
+[The first run](runs/400-stores-calm-control.txt) had a clean history. [The second](runs/400-stores-starved-control.txt) ended in a collapse, so its history is checked in full only up to there.
+[`readings.py`](runs/readings.py) makes the figures below from what each host wrote down.
+
+## The table
+
+These are the first run's 40 steady seconds. The second run's agree within a third.
+
+| | The limit, and how we counted it | Typical | The slowest 1% |
+|---|---|---|---|
+| A commit | **11 ms:** four round trips of 2 ms (writer, followers, oracle, followers), and two syncs of 1.3 ms | 168 ms | 823 ms |
+| From its answer to the checkpoint | **4 ms:** a round trip for the fence's quorum, and one way each to capture and to the reader | 888 ms | 2,463 ms |
+| From its start to the checkpoint | **15 ms** | 1,100 ms | 2,698 ms |
+| The stores' CPU for a commit | **210 µs:** an estimate, from 40 µs for the commit itself, 380 for each turn with its sync, 22 for each frame and 11 for each writer's message | 774 µs | |
+
+Each lag includes up to 27 ms of doubt between clocks. A checkpoint is one phase that all stores must finish, so its long tail is this:
+
+| Behind the newest store's watermark | Typical | The slowest 1% of moments |
+|---|---|---|
+| Half of the stores have finished | 2 ms | 117 ms |
+| 90% have | 47 ms | 194 ms |
+| The last one has | **483 ms** | **3,228 ms** |
+
+So **nine tenths of the lag is the tail.** Up to the 90%, a watermark takes 40 ms, and nearly all of that is waiting:
+
+| It waits for | The next fence | The oracle's stamps | A quorum | A lock | The way to capture |
+|---|---|---|---|---|---|
+| ms | 24 | 5.7 | 4.4 | 4.3 | 1.9 |
+
+| % of the median machine's cores | Our processes | The kernel and the tunnel | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Stores | 24 | 23 | 3 | 10 | 39 |
+| Capture | 20 | 24 | 0 | 10 | 51 |
+| Generators | 21 | 28 | 0 | 7 | 42 |
+| Control's busiest in each column | 34 | 23 | 0 | 30 | |
+
+In one store's profile, 46% of its own CPU computes, 27% sends and receives, 15% is the engine and the log, and 12% is Go's scheduler and collector. Its disk syncs for 13% of the time.
+We have not divided a commit's 168 ms among its steps, since nothing measures them at size. Our own pacing allows 20 ms for a vote's message and 25 for a stamp's, and each of up to eight turns takes 6.
+
+## Why the last ones were last
+
+**They were on slower machines, and they were saturated, not stalled.** The tenth of the stores with the most stolen time had 85% of the long waits, and 98% in the second run. They had no more work than the others, and no fault.
+
+| | The median store | The store that held the checkpoint most |
+|---|---|---|
+| Its machine's stolen time | 10% | 67% |
+| Changes a second | 1,291 | 1,129 |
+| A sync | 1.3 ms | 15.5 ms |
+| Syncs a second, which follow its turns | About 150 | 13 to 50 |
+| How late it woke from a timer, on average | 0.6 ms | 8.1 ms |
+| Requests that waited for admission | None | Up to 754 |
+
+That store kept all its 381 leaders for 55 s before control called it slow. Another, on a machine that lost 57%, kept them for 160 s.
+
+**Our wrong guess** was that machines stand still for 30 ms at the median and 300 at p99. Over all stores a timer was 8 ms late at p99, and 33 ms at p99.9. Stolen time comes in slices of a few milliseconds, and acts like a slower processor.
+Stopping and continuing processes therefore imitates the wrong thing. It matters for the cure: a stall is over before anything can be moved, but a store that is slow for a minute can be relieved.
+Control's nodes were late by 180 to 240 ms at p99.9, on calm machines too, so that is their own doing.
+
+## Pushing it
+
+| | Carried | Lag p99 |
+|---|---|---|
+| The oracle is frozen, with control's machines calm | All | 3.0 s |
+| Then eight stores are killed and repaired, for 75 s | 99.8% | 4.1 s |
+| One and a half times the load, for 30 s | 372,777 a second, of 375,000 | 6.3 s |
+| The oracle is frozen, and twelve busy loops share each of control's machines | **70,000 a second, at once** | |
+| Then eight stores are killed | **2,090 a second,** and nearly none after the first five seconds | Over a minute |
+
+Earlier runs had fallen to 56,000 after the lost rack and to 57,000 in the surge. The same code carried both here, so neither is the cause. What those runs had, and the first of these lacked, was an oracle on a machine that was nearly full.
+With the oracle starved, the 55 s after the rack had 123,000 elections, 120,000 hand-overs, 55 million refusals and 3,500 pushes for each commit. The stores used 0.88 cores each for next to no commits, against 0.48 for the full load.
+Every answer to a slow oracle made more work, for it and for everybody.
+
+## What follows
+
+1. The collapse comes first: a slow oracle must slow the commits down, and nothing else.
+2. The tail is next. Move leaders off a saturated store within a second or two, and let the log of decisions keep what is left from holding other transactions.
+3. Only then do the chosen waits matter: 24 ms for a fence, and the pacing of votes and stamps.
+4. Each packet costs the machine about as much as the store's own work, so fewer peers and frames would give the slow machines room too.

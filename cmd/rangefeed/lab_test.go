@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -90,9 +91,13 @@ func TestABenchmarkInSeveralProcessesMerges(t *testing.T) {
 	if svg, err := run("plot run.json"); err != nil || !strings.HasPrefix(svg, "<svg") {
 		t.Errorf("plot: %v", err)
 	}
-	for _, missing := range []int{0, 5} { // A generator, and half a consumer.
-		if out, err := run("merge " + strings.Join(files[:missing], " ") + " " + strings.Join(files[missing+1:], " ")); err == nil || out != "" {
-			t.Errorf("without file %d, merge printed:\n%s", missing, out)
-		}
+	without := func(file int) (string, error) {
+		return run("merge " + strings.Join(slices.Concat(files[:file], files[file+1:]), " "))
+	}
+	if out, err := without(0); err == nil || !strings.Contains(out, "INCOMPLETE: the records of generators [0]") {
+		t.Errorf("without a generator, merge ended with %v, and printed:\n%s", err, out)
+	}
+	if out, err := without(5); err == nil || out != "" {
+		t.Errorf("without half a consumer, merge printed:\n%s", out)
 	}
 }

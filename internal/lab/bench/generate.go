@@ -147,7 +147,7 @@ func (w *writer) finish(ctx context.Context) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.record.Messages, w.record.Sequenced = stats.Messages, stats.Sequenced
-	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+	if err != nil && !errors.Is(err, ctx.Err()) { // One that is stopped early still knows how far its record holds.
 		w.record.Problem = err.Error()
 	}
 	if w.openTxns > 0 {
