@@ -1,9 +1,64 @@
 package control
 
 import (
+	"context"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control/decisions"
+	"github.com/rangefeed/rangefeed/internal/disk"
+	"github.com/rangefeed/rangefeed/internal/faultseam"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+// decisionsFS lies beneath this node's copy of the log of decisions.
+func (s *server) decisionsFS() vfs.FS {
+	return disk.Watch(vfs.Default, disk.Hooks{Begin: s.node.WatchDisk, BeforeSync: faultseam.DelaySync})
+}
+
+func (s *server) registerDecisionLog() {
+	pb.RegisterDecisionsServer(s.node.GRPC, decisionsService{server: s})
+	s.node.HTTP.Route("POST /v1/decision-log", s.postDecisionLog)
+	var (
+		mode  = describe("decision_log_mode", "1 for the mode of the log of decisions: off, shadow, on, or suspended while it is too large.", "mode")
+		bytes = describe("decision_log_bytes", "Memory that this node's copy of the log of decisions takes. It has what is not yet settled.")
+	)
+	s.node.Metrics.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		log := s.describeDecisionLog()
+		if log.Suspended {
+			log.Mode = "suspended"
+		}
+		out <- prometheus.MustNewConstMetric(mode, prometheus.GaugeValue, 1, string(log.Mode))
+		out <- prometheus.MustNewConstMetric(bytes, prometheus.GaugeValue, float64(log.Bytes))
+	}))
+}
+
+type decisionsService struct {
+	pb.UnimplementedDecisionsServer
+	*server
+}
+
+func (s decisionsService) Follow(req *pb.FollowDecisionsRequest, stream pb.Decisions_FollowServer) error {
+	if err := s.serving(); err != nil {
+		return unavailable(err)
+	}
+	return unavailable(s.oracle.Decisions().Follow(req, stream))
+}
+
+func (s decisionsService) Replicate(stream pb.Decisions_ReplicateServer) error {
+	if err := s.syncVersion(); err != nil {
+		return unavailable(err)
+	}
+	if s.node.Version.Active() < version.Fourth {
+		return unavailable(errVersionUnsynced)
+	}
+	return unavailable(s.oracle.Decisions().Replicate(stream))
+}
 
 // decisionLogFor returns the setting of the log of decisions, for a notice that has the given cluster version.
 func (s *server) decisionLogFor(v version.Cluster) *pb.DecisionLog {
@@ -11,4 +66,33 @@ func (s *server) decisionLogFor(v version.Cluster) *pb.DecisionLog {
 		return nil
 	}
 	return s.oracle.DecisionLog()
+}
+
+func (s *server) describeDecisionLog() adminapi.DecisionLog {
+	setting := s.oracle.DecisionLog()
+	return adminapi.DecisionLog{Mode: adminapi.LogMode(setting.GetMode().Name()), Suspended: decisions.Suspended(setting), Bytes: s.oracle.Decisions().Bytes()}
+}
+
+func (s *server) postDecisionLog(w http.ResponseWriter, r *http.Request) error {
+	p := httpapi.Body(w, r, maxBodyBytes)
+	p.Require("mode")
+	var mode adminapi.LogMode
+	if name, given := p.String("mode"); given && mode.Set(name) != nil {
+		p.Fail(`"mode" must be "off", "shadow" or "on"`)
+	}
+	if err := p.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 2*quorumWait)
+	defer cancel()
+	if err := s.quorum.Sync(ctx); err != nil { // The upgrade may just have been finalized on another node.
+		return answer(w, nil, err)
+	}
+	if err := s.serving(); err != nil {
+		return answer(w, nil, err)
+	}
+	if mode != adminapi.LogOff && s.roster.Local().ClusterVersion < uint32(version.Fourth) {
+		return httpapi.Conflict("the log of decisions needs cluster version %d: start the stores of a new cluster first, or finish the upgrade with `rangefeed upgrade finalize`", version.Fourth)
+	}
+	return answer(w, struct{}{}, s.oracle.SwitchDecisionLog(ctx, pb.DecisionLogMode(string(mode))))
 }

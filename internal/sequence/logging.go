@@ -109,32 +109,39 @@ func (l *logging) hearErrands(from *seat, m *Up) {
 	}
 }
 
-// planBatch begins or ends a stretch of complete batches, before the step takes its timestamps.
-func (l *logging) planBatch(loggedDue bool, now time.Duration) {
+// review takes the present terms, and ends a stretch of complete batches that must not go on. It reports whether one may begin.
+func (l *logging) review(now time.Duration) (mayComplete bool) {
 	if l.Log == nil {
-		return
+		return false
 	}
 	timeline := l.terms.Timeline
-	if l.terms = l.Log.Terms(); loggedDue {
-		l.loggedAt = now
-	}
-	allowed := l.terms.Complete && l.terms.Logs && l.terms.Final == 0
-	if l.complete && (!allowed || l.terms.Timeline != timeline || now-l.loggedAt > maxIdle) {
+	l.terms = l.Log.Terms()
+	mayComplete = l.terms.Complete && l.terms.Logs && l.terms.Final == 0
+	if l.complete && (!mayComplete || l.terms.Timeline != timeline || now-l.loggedAt > maxIdle) {
 		l.complete = false
 		l.Log.End(l.covered)
 	}
-	if !l.complete && allowed && loggedDue {
+	return mayComplete
+}
+
+// expectLogged comes before a step takes the timestamps for some logged transactions.
+func (l *logging) expectLogged(now time.Duration) {
+	if l.loggedAt = now; !l.complete && l.review(now) {
 		l.covered = l.Log.Begin()
 		l.complete = l.covered != 0
 	}
 }
 
-// openBatch takes the step's timestamps, which are those above after.
-func (l *logging) openBatch(after, fence timestamp.TS) {
-	if l.complete {
+// openBatch follows the taking of the step's timestamps, which are those above after. It makes room for so many logged transactions and parts.
+func (l *logging) openBatch(after, fence timestamp.TS, logged, parts int, now time.Duration) {
+	if l.review(now); l.complete { // The oracle has learned of a final timestamp before it takes a higher one.
 		after = l.covered
 	}
 	l.batch = Batch{Timeline: l.terms.Timeline, After: after, Fence: fence, Complete: l.complete}
+	if logged > 0 {
+		const perStamp, perPart = 3, 8 // Usually.
+		l.batch.stamps, l.batch.names = make([]byte, 0, perStamp*logged+perPart*parts), make([]byte, 0, nameBytes*logged)
+	}
 }
 
 // decide reports whether a transaction may have a stamp, and logs that if the transaction is logged.

@@ -11,3 +11,8 @@ func (l *DecisionLog) Logs(start uint64) bool {
 func (m DecisionLog_Mode) Name() string {
 	return strings.ToLower(strings.TrimPrefix(m.String(), "MODE_"))
 }
+
+// DecisionLogMode is the inverse of Name.
+func DecisionLogMode(name string) DecisionLog_Mode {
+	return DecisionLog_Mode(DecisionLog_Mode_value["MODE_"+strings.ToUpper(name)])
+}

@@ -4,22 +4,44 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 func TestNoSequencedCommitIsStampedAboveTheFinalTimestamp(t *testing.T) {
-	o := &Oracle{cfg: Config{Quorum: startQuorum(t), MayStamp: func() bool { return true }}, started: time.Now()}
+	o := New(Config{Quorum: startQuorum(t)})
 	// So close to the mark, timestamps are consecutive whatever the time.
 	floor := timestamp.At(time.Now())
 	for _, c := range []struct {
-		final timestamp.TS
-		count uint32
-		want  bool
-	}{{0, 11, true}, {floor + 10, 10, true}, {floor + 10, 11, false}, {floor, 1, false}} {
+		final       timestamp.TS
+		count, want int
+	}{{0, 11, 11}, {floor + 10, 10, 10}, {floor + 10, 11, 10}, {floor, 1, 0}} {
 		o.final.Store(uint64(c.final))
-		holder := office{&term{oracle: o, clock: newClock(floor, floor+100, 0), confirmedAt: time.Now().Add(time.Hour)}}
-		if last, ok := holder.Take(c.count); ok != c.want {
-			t.Errorf("with the final timestamp %d, a batch of %d after %d gets %d and %t, want %t", c.final, c.count, floor, last, ok, c.want)
+		holder := newTerm(o, 1, newClock(floor, floor+100, 0))
+		holder.confirmed, holder.confirmedAt, holder.depose = 1<<62, time.Now().Add(time.Hour), func(error) {}
+		q := sequence.NewSequencer[int](office{holder})
+		q.Log = holder.openLog()
+		q.Open(0)
+		votes := &sequence.Up{Votes: make([]sequence.Vote, c.count)}
+		for i := range votes.Votes {
+			votes.Votes[i].Part = sequence.Part{Name: sequence.Name{Start: timestamp.TS(i + 1)}, Count: 1}
+		}
+		if err := q.Hear(0, votes, 0); err != nil {
+			t.Fatal(err)
+		}
+		var answers, stamps int
+		q.Step(time.Second, func(_ int, m *sequence.Down) {
+			for _, a := range m.Answers {
+				if answers++; a.Commit != 0 {
+					stamps++
+				}
+				if c.final != 0 && a.Commit > c.final {
+					t.Errorf("with the final timestamp %d, a transaction is stamped %d", c.final, a.Commit)
+				}
+			}
+		})
+		if answers != c.count || stamps != c.want {
+			t.Errorf("with the final timestamp %d, %d votes after %d get %d answers and %d stamps, want %d stamps", c.final, c.count, floor, answers, stamps, c.want)
 		}
 	}
 }

@@ -12,6 +12,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
 )
 
 // A Role is the verb that a node runs.
@@ -38,6 +41,8 @@ type Config struct {
 
 	// TLS turns on mutual TLS, with an authority that is kept in Dir.
 	TLS bool
+	// DecisionLog, if set, is the mode that WaitReady gives the log of decisions.
+	DecisionLog adminapi.LogMode
 
 	// Args are extra flags for every node of a role.
 	Args map[Role][]string
@@ -59,6 +64,7 @@ type Cluster struct {
 	ports *portBook
 	// growing is held to extend a list of nodes, and by Nodes.
 	growing sync.Mutex
+	logSet  atomic.Bool
 }
 
 // New lays a cluster out, and starts nothing. A Dir that held a cluster before

@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 const (
@@ -37,12 +39,15 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			return errors.New("no control node is running")
 		}
 		var status struct {
-			Ready           bool `json:"ready"`
-			Leaderless      int  `json:"leaderless"`
-			UnderReplicated int  `json:"under_replicated"`
+			Ready           bool            `json:"ready"`
+			Leaderless      int             `json:"leaderless"`
+			UnderReplicated int             `json:"under_replicated"`
+			ClusterVersion  version.Cluster `json:"cluster_version"`
 		}
-		if err := control.get(ctx, "/v1/status", &status); err != nil || status.Ready {
+		if err := control.get(ctx, "/v1/status", &status); err != nil {
 			return err
+		} else if status.Ready {
+			return c.applyDecisionLog(ctx, status.ClusterVersion)
 		}
 		return fmt.Errorf("not every key is served: %d ranges lack a leader and %d a replica", status.Leaderless, status.UnderReplicated)
 	})
@@ -73,14 +78,19 @@ func poll(ctx context.Context, fatal, check func() error) error {
 }
 
 func (n *Node) get(ctx context.Context, path string, reply any) error {
+	return n.call(ctx, http.MethodGet, path, nil, reply)
+}
+
+func (n *Node) call(ctx context.Context, method, path string, body io.Reader, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	admin := n.cluster.admin()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.BaseURL(n.Listen, admin)+path, nil)
+	req, err := http.NewRequestWithContext(ctx, method, rpc.BaseURL(n.Listen, admin)+path, body)
 	if err != nil {
 		return err
 	}
 	req.Close = true
+	req.Header.Set("Content-Type", "application/json")
 	resp, err := rpc.HTTPClient(admin).Do(req)
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)

@@ -78,6 +78,8 @@ type Config struct {
 	// It is off by default since forced collections must then spare the log, which makes them milder. Turn it on
 	// after a change to backups, snapshots or the engine. See journal/restore-by-ingestion.md.
 	Restore bool
+	// DecisionLog is one of DecisionLogModes. If it is empty, the clusters keep their default.
+	DecisionLog string
 
 	Binary   string    // Default: the running one.
 	Dir      string    // Default: a temporary one. It must be empty.
@@ -124,6 +126,7 @@ func (c Config) Command() string {
 	flag("shards", c.Shards, d.Shards)
 	flag("soak", c.Soak, d.Soak)
 	flag("previous-binary", c.PreviousBinary, d.PreviousBinary)
+	flag("decision-log", c.DecisionLog, d.DecisionLog)
 	flag("restore", c.Restore, d.Restore)
 	return line
 }
@@ -210,6 +213,7 @@ func record(ctx context.Context, cfg Config, dir string) ([]*history.History, []
 	if cfg.Soak {
 		soak.Go(func() { usage = watchUsage(stormy, rig.Nodes(), cfg.Duration) })
 	}
+	soak.Go(func() { switchDecisionLog(loaded, cfg, w, rig) })
 	plan := fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak, Clients: w,
 		Exited: func(err error) { w.Expect(history.NoExit, err) },
 		Injected: func(kind, detail string, lasted time.Duration) {
@@ -301,7 +305,7 @@ func trial(ctx context.Context, cfg Config, dir string, w *clients.Workload, rig
 func setBack(ctx context.Context, cfg Config, dir string, h *history.History) error {
 	for _, way := range setback.Copies() {
 		layout := cluster.Config{Binary: cfg.Binary, Dir: filepath.Join(dir, SetBack+"-"+string(way)),
-			Controls: cfg.Controls, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards}
+			Controls: cfg.Controls, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards, DecisionLog: cfg.firstLogMode()}
 		detail, positions, err := setback.Run(ctx, setback.Config{Cluster: layout, Copy: way, Seed: cfg.Seed, Patience: cfg.Patience})
 		if err != nil {
 			return fmt.Errorf("set a cluster back to %s copies: %w", way, err)
@@ -329,7 +333,7 @@ func (c Config) retention() time.Duration {
 
 func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 	rig, err := fault.NewRig(cluster.Config{Binary: cfg.Binary, Dir: dir,
-		Controls: cfg.Controls, Stores: cfg.Stores, Racks: cfg.Racks, Captures: cfg.Captures, Shards: cfg.Shards,
+		Controls: cfg.Controls, Stores: cfg.Stores, Racks: cfg.Racks, Captures: cfg.Captures, Shards: cfg.Shards, DecisionLog: cfg.firstLogMode(),
 		Customize: func(n *cluster.Node) {
 			n.Binary, n.Env = cfg.PreviousBinary, []string{"RANGEFEED_LOG_LEVEL=debug"}
 			switch {

@@ -1,0 +1,219 @@
+package decisions
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// lookInterval is how often a writer looks whether it has a segment, and whether that makes progress.
+	// A segment that begins amid an epoch is recorded about a second ahead.
+	lookInterval = 100 * time.Millisecond
+	// A writer gives up once a batch has not become durable in so many looks. That is longer than the oracle waits for etcd.
+	maxStuckLooks = 50
+)
+
+// ErrStuck ends an epoch whose log takes no more.
+var ErrStuck = errors.New("too few control nodes sync its log of decisions")
+
+var errWrongNode = errors.New("a peer's address leads to another member than its own")
+
+// An Epoch connects a Writer to its oracle.
+type Epoch struct {
+	Number uint64
+	// Floor is at or above the timestamps of all earlier epochs, and below its own.
+	Floor timestamp.TS
+	// Dial returns a shared connection to another control node.
+	Dial func(address string) (*grpc.ClientConn, error)
+	// Wake says that more is durable, and must not block. Call runs a function on the sequencer's goroutine.
+	Wake func()
+	Call func(func())
+	// EndTimeline begins a new timeline, unless the given one has ended.
+	EndTimeline func(ctx context.Context, id uint64) error
+}
+
+// A Writer is one epoch's log. It has the methods of sequence.Log that concern the copies, and works while Run does.
+type Writer struct {
+	keeper *Keeper
+	epoch  Epoch
+
+	appended, durable atomic.Uint64
+	// recovered is closed once the earlier segments have ended, and this node has what is left of them.
+	recovered chan struct{}
+
+	mu sync.Mutex
+	// Each of these has the peers, and then this node. A node's witness is zero until it has answered. See Inquest.
+	synced    []Heads
+	witnesses []uint64
+	heard     bell
+	asked     []question
+	asking    bell
+}
+
+// NewWriter shuts out the earlier epochs on this node, and returns the log of a new one.
+func (k *Keeper) NewWriter(e Epoch) *Writer {
+	nodes := k.cfg.Members.Size()
+	w := &Writer{keeper: k, epoch: e, recovered: make(chan struct{}), synced: make([]Heads, nodes), witnesses: make([]uint64, nodes)}
+	_ = k.take(e.Number) // If the epoch is over already, its rounds will show that.
+	k.beWholeFrom(e.Number)
+	_, w.witnesses[nodes-1], _ = k.state()
+	return w
+}
+
+func (w *Writer) record() *pb.OracleRecord { return w.keeper.cfg.Record.Local() }
+
+// segment returns the id of the epoch's own, or 0.
+func (w *Writer) segment() uint64 { return own(w.record(), w.epoch.Number).GetId() }
+
+// Terms is TermsOf for this epoch.
+func (w *Writer) Terms(now timestamp.TS) sequence.Terms {
+	return TermsOf(w.record(), w.epoch.Number, now, w.keeper.Bytes(), w.keeper.cfg.MaxBytes)
+}
+
+// Append implements sequence.Log.
+func (w *Writer) Append(b *sequence.Batch) uint64 {
+	number := w.appended.Add(1)
+	// A deposed oracle's own node refuses this and all that follows, so none of it becomes durable.
+	_ = w.keeper.take(w.epoch.Number, Entry{Segment: w.segment(), Number: number, Batch: b})
+	return number
+}
+
+// Durable implements sequence.Log.
+func (w *Writer) Durable() uint64 { return w.durable.Load() }
+
+// Publish implements sequence.Log.
+func (w *Writer) Publish(b *sequence.Batch) { w.keeper.hub.publish(b) }
+
+// Run returns nil when ctx ends, or else why the epoch must end.
+func (w *Writer) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { w.keepAnswering(ctx); return nil })
+	g.Go(func() error { return w.recover(ctx) })
+	for len(w.record().Segments) == 0 && sleep.For(ctx, lookInterval) {
+	}
+	own := len(w.synced) - 1
+	for peer := range own {
+		g.Go(func() error {
+			for ok := ctx.Err() == nil; ok; ok = sleep.For(ctx, retryPause) {
+				_ = w.replicate(ctx, peer) // An absent or a wrong peer is the oracle's to report.
+				w.hear(peer, nil)          // It may come back with an old disk.
+			}
+			return nil
+		})
+	}
+	g.Go(func() error {
+		for {
+			synced, _, wrote := w.keeper.state()
+			if w.hear(own, synced); !await(ctx, wrote) {
+				return nil
+			}
+		}
+	})
+	g.Go(func() error { return w.watchProgress(ctx) })
+	return g.Wait()
+}
+
+func (w *Writer) watchProgress(ctx context.Context) error {
+	for stuck, was := 0, uint64(0); sleep.For(ctx, lookInterval); stuck++ {
+		if durable := w.Durable(); durable > was || durable == w.appended.Load() {
+			stuck, was = 0, durable
+		} else if stuck >= maxStuckLooks {
+			return ErrStuck
+		}
+	}
+	return nil
+}
+
+// hear takes how far a node has synced.
+func (w *Writer) hear(node int, synced Heads) {
+	segment := w.segment()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.synced[node] = synced
+	w.heard.ring()
+	if durable := Synced(w.synced, segment); durable > w.durable.Load() {
+		w.durable.Store(durable)
+		w.epoch.Wake()
+	}
+}
+
+// replicate takes what a peer has of the earlier segments, and then keeps its copy up to date until the stream fails.
+func (w *Writer) replicate(ctx context.Context, peer int) error {
+	k := w.keeper
+	address := k.cfg.Members.PeerAddress(peer)
+	conn, err := w.epoch.Dial(address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	g, ctx := errgroup.WithContext(ctx)
+	stream, err := pb.NewDecisionsClient(conn).Replicate(ctx)
+	if err != nil {
+		return err
+	}
+	heads := k.snapshot().Heads()
+	_ = stream.Send(&pb.LogAppend{ClusterId: k.cfg.Members.ClusterID(), Epoch: w.epoch.Number, Heads: heads}) // Recv says why it failed.
+	var first *pb.LogReceipt
+	for first.GetMember() == 0 {
+		if first, err = stream.Recv(); err != nil {
+			return err
+		}
+		if err := k.takeSent(w.epoch.Number, first.Entries); err != nil {
+			return err
+		}
+	}
+	isPeer := func() bool {
+		return first.Member == k.cfg.Members.PeerMember(peer) && address == k.cfg.Members.PeerAddress(peer)
+	}
+	if !isPeer() {
+		return errWrongNode
+	}
+	w.mu.Lock()
+	w.witnesses[peer] = min(cmp.Or(w.witnesses[peer], first.WholeFrom), first.WholeFrom)
+	w.mu.Unlock()
+	g.Go(func() (err error) {
+		for receipt := first; err == nil; receipt, err = stream.Recv() {
+			w.hear(peer, receipt.Heads)
+		}
+		return err
+	})
+	g.Go(func() error { return w.send(ctx, stream, cloneHeads(first.Heads)) })
+	g.Go(func() error {
+		for isPeer() && sleep.For(ctx, lookInterval) {
+		}
+		return errWrongNode
+	})
+	return g.Wait()
+}
+
+// send gives a peer the entries beyond its heads, as they come.
+func (w *Writer) send(ctx context.Context, stream pb.Decisions_ReplicateClient, heads Heads) error {
+	// Whatever an earlier process of that node has acknowledged was in this copy before the stream began.
+	segment := w.segment()
+	goal, told := w.keeper.snapshot().Head(segment), false
+	for {
+		entries, grew := w.keeper.beyond(heads)
+		m := &pb.LogAppend{Entries: entries, CaughtUp: !told && heads[segment] >= goal}
+		if len(entries) == 0 && !m.CaughtUp {
+			if !await(ctx, grew) {
+				return nil
+			}
+		} else if err := stream.Send(m); err != nil {
+			return err
+		}
+		told = told || m.CaughtUp
+	}
+}
