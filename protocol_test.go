@@ -41,6 +41,9 @@ var gated = map[string]string{
 	"SessionUp.guards":              "control/decision_log.go",
 	"SessionDown.guards":            "control/decision_log.go",
 	"SessionDown.verdicts":          "control/decision_log.go",
+	"Publisher.Parts":               "control/decision_log.go",
+	"CaptureState.joined":           "control/decision_log.go",
+	"CaptureState.broken_promise":   "capture/report.go",
 	"PushResponse.Status.willing":   "control/decision_log.go",
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,24 +15,29 @@ import (
 
 const alarmFile = "broken-promises"
 
-// An alarm outlives the process that found a broken promise. That process exits before
+// An alarm outlives the process that found a broken promise. That process may exit before
 // anybody could read its metrics, and its successor would look healthy.
-type alarm struct{ path string }
+type alarm struct {
+	path   string
+	raised *atomic.Bool // The file has been seen or written by this process.
+}
 
 func newAlarm(dir string, metrics prometheus.Registerer) alarm {
-	a := alarm{filepath.Join(dir, alarmFile)}
-	raised := a.exists()
+	a := alarm{filepath.Join(dir, alarmFile), new(atomic.Bool)}
+	a.raised.Store(a.exists())
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "rangefeed_capture_broken_promise", Help: "1 if this node once ended for a broken promise, until the file " + alarmFile + " is removed from its directory.",
+		Name: "rangefeed_capture_broken_promise", Help: "1 if this node has found a broken promise, until the file " + alarmFile + " is removed from its directory.",
 	}, func() float64 {
-		// A healthy node's metrics never wait for its disk.
-		if raised && a.exists() {
+		if a.rings() {
 			return 1
 		}
 		return 0
 	}))
 	return a
 }
+
+// rings never has a healthy node wait for its disk.
+func (a alarm) rings() bool { return a.raised.Load() && a.exists() }
 
 func (a alarm) exists() bool {
 	_, err := os.Stat(a.path)
@@ -43,10 +49,15 @@ func (a alarm) record(cause error) error {
 	if _, broken := errors.AsType[*subscriber.BrokenPromiseError](cause); !broken {
 		return cause
 	}
+	return errors.Join(cause, a.raise(cause))
+}
+
+func (a alarm) raise(cause error) error {
 	f, err := os.OpenFile(a.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return errors.Join(cause, err)
+		return err
 	}
+	a.raised.Store(true)
 	_, err = fmt.Fprintln(f, time.Now().UTC().Format(time.RFC3339), cause)
-	return errors.Join(cause, err, f.Sync(), f.Close())
+	return errors.Join(err, f.Sync(), f.Close())
 }

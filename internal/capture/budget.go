@@ -31,6 +31,7 @@ const (
 	windowShare  = 8
 	replayShare  = 4
 	earlyShare   = 32
+	joinShare    = 8  // Only while the log of decisions is not off.
 	valuesShare  = 32 // Only while previous values are asked for, which have a tail of their own too.
 )
 
@@ -69,6 +70,8 @@ func (cfg Config) cursors(s *shard.Shard, sub cursor.Subscription, history curso
 		WideCursors: wideCursors,
 	}
 }
+
+func (cfg Config) joinBytes() int { return int(heapBytes(cfg.Memory) / joinShare) }
 
 // previousBytes bounds the values that one lookup returns.
 func (cfg Config) previousBytes() int {

@@ -3,6 +3,7 @@
 // A change passes through its packages in this order:
 //
 //	subscriber  one stream per store, and the checkpoint that they add up to
+//	join        a fresher checkpoint, from the log of decisions
 //	pending     changes that wait for the checkpoint, in memory or spilled
 //	log         changes in the feed's order, in segments on disk
 //	shard       those two under one budget, and the sealing between them
@@ -81,6 +82,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	defer gateway.New(n, cfg.Control, link.ClusterID, c.history, c.leaderless).Close()
 
 	alarm := newAlarm(n.Dir, n.Metrics)
+	c.join = newJoinKeeper(cfg, n, link, alarm)
 	n.SetCatchUpCheck(c.checkCaughtUp)
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Run(gctx) })
@@ -98,6 +100,7 @@ type capture struct {
 	link    *uplink.Link
 	history *backfill.Client
 	front   *serve.Server
+	join    *joinKeeper
 
 	// started is closed once control has been heard, and current is set.
 	started chan struct{}
@@ -183,7 +186,7 @@ func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err err
 		return cmp.Or(err, errTimelineEnded)
 	})
 	g.Go(func() error {
-		p.intake = &intake{cfg: c.cfg, node: c.node, link: c.link, timeline: p.timeline, shard: p.shard}
+		p.intake = &intake{cfg: c.cfg, node: c.node, link: c.link, timeline: p.timeline, shard: p.shard, join: c.join}
 		p.previous = previous.NewKeeper(c.cfg.previous(p.shard, p.intake.setPrevious))
 		p.intake.previous = p.previous
 		if err := p.intake.restart(ctx); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -65,6 +66,7 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Previous.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
 			Readers: readers, HeardStores: p.intake.current.Load().Heard(), Unmoved: uint64(oldest.Resolved) <= p.intake.from.Load(),
 			MissedStore: p.intake.current.Load().Missed(), Waits: p.intake.current.Load().Waits(),
+			Joined: uint64(p.intake.current.Load().Joined()), BrokenPromise: c.join.alarm.rings() && c.node.Version.Active() >= version.Fourth,
 			Build: pb.NewBuild(c.node.Version.Supports()), Run: c.node.Run,
 		})
 		select {
@@ -95,8 +97,11 @@ func (c *capture) registerMetrics() {
 	shard := func() shard.Stats { return c.current.Load().shard.Stats() }
 	cursors := func() cursor.Stats { return c.current.Load().cursors.Stats() }
 
+	frontier := func() timestamp.TS { return c.current.Load().intake.shown(c.checkpoint(span.Set{})) }
 	gauge("checkpoint_timestamp_seconds", "The checkpoint, as Unix time.",
-		func() float64 { return seconds(c.current.Load().intake.shown(c.checkpoint(span.Set{}))) })
+		func() float64 { return seconds(max(frontier(), c.current.Load().intake.current.Load().Joined())) })
+	gauge("frontier_timestamp_seconds", "How far all stores are resolved, as Unix time. The join may take the checkpoint up to 5 s beyond it.",
+		func() float64 { return seconds(frontier()) })
 	gauge("log_oldest_timestamp_seconds", "Where the log begins, as Unix time. Older changes come from the stores.",
 		func() float64 { return seconds(shard().Log.Oldest) })
 	gauge("memory_budget_bytes", "The value of --memory.", func() float64 { return float64(c.cfg.Memory) })

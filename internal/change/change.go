@@ -131,6 +131,14 @@ func (b Block) Records() iter.Seq[Record] {
 	}
 }
 
+// Stamp sets the timestamp of every record, in place, and returns the block.
+func (b Block) Stamp(ts timestamp.TS) Block {
+	for r := range b.Records() {
+		binary.BigEndian.PutUint64(r, uint64(ts))
+	}
+	return b
+}
+
 // A Sum is the count and digest of a set of changes. Sums of disjoint sets add.
 type Sum struct {
 	Count, Digest uint64

@@ -27,6 +27,7 @@ func (s *store) runSession(session *uplink.Session) *uplink.Session {
 	} else {
 		direct <- nil
 	}
+	session.Precede = s.publisher.Precede
 	s.do(func() { s.host.OpenSession(session) })
 	session.Run(func(m *sequence.Down) { s.do(func() { s.host.Sequenced(session, m) }) })
 	s.do(func() { s.host.CloseSession(session) })

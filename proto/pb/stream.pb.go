@@ -175,7 +175,7 @@ func (x HistoryRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryRequest_Kind.Descriptor instead.
 func (HistoryRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{9, 0}
+	return file_stream_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type PreviousResponse_Outcome int32
@@ -225,7 +225,7 @@ func (x PreviousResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PreviousResponse_Outcome.Descriptor instead.
 func (PreviousResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{12, 0}
+	return file_stream_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Padding struct {
@@ -816,6 +816,78 @@ func (x *StreamEvent) GetLaggard() *Laggard {
 	return nil
 }
 
+// A PartsFrame has parts with consecutive serials. None of them need ever commit: the log of decisions names those that do.
+type PartsFrame struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Serials count from 1 in each incarnation of a store.
+	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	First       uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	// For each part, how many bytes of changes are its own. That is 0 if it has no key in the caller's shard.
+	Sizes []uint32 `protobuf:"varint,3,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// A block of changes, whose timestamps are 0.
+	Changes       []byte `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartsFrame) Reset() {
+	*x = PartsFrame{}
+	mi := &file_stream_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartsFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartsFrame) ProtoMessage() {}
+
+func (x *PartsFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_stream_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartsFrame.ProtoReflect.Descriptor instead.
+func (*PartsFrame) Descriptor() ([]byte, []int) {
+	return file_stream_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PartsFrame) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *PartsFrame) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *PartsFrame) GetSizes() []uint32 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *PartsFrame) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // A HistoryPart is a span still to be read.
 type HistoryPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -829,7 +901,7 @@ type HistoryPart struct {
 
 func (x *HistoryPart) Reset() {
 	*x = HistoryPart{}
-	mi := &file_stream_proto_msgTypes[8]
+	mi := &file_stream_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +913,7 @@ func (x *HistoryPart) String() string {
 func (*HistoryPart) ProtoMessage() {}
 
 func (x *HistoryPart) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[8]
+	mi := &file_stream_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +926,7 @@ func (x *HistoryPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPart.ProtoReflect.Descriptor instead.
 func (*HistoryPart) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{8}
+	return file_stream_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryPart) GetStart() []byte {
@@ -898,7 +970,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stream_proto_msgTypes[9]
+	mi := &file_stream_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +982,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[9]
+	mi := &file_stream_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +995,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{9}
+	return file_stream_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryRequest) GetTarget() *StreamTarget {
@@ -1012,7 +1084,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stream_proto_msgTypes[10]
+	mi := &file_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1096,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[10]
+	mi := &file_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1109,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{10}
+	return file_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryResponse) GetChanges() []byte {
@@ -1110,7 +1182,7 @@ type PreviousRequest struct {
 
 func (x *PreviousRequest) Reset() {
 	*x = PreviousRequest{}
-	mi := &file_stream_proto_msgTypes[11]
+	mi := &file_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1194,7 @@ func (x *PreviousRequest) String() string {
 func (*PreviousRequest) ProtoMessage() {}
 
 func (x *PreviousRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[11]
+	mi := &file_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1207,7 @@ func (x *PreviousRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousRequest.ProtoReflect.Descriptor instead.
 func (*PreviousRequest) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{11}
+	return file_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PreviousRequest) GetTarget() *StreamTarget {
@@ -1181,7 +1253,7 @@ type PreviousResponse struct {
 
 func (x *PreviousResponse) Reset() {
 	*x = PreviousResponse{}
-	mi := &file_stream_proto_msgTypes[12]
+	mi := &file_stream_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1265,7 @@ func (x *PreviousResponse) String() string {
 func (*PreviousResponse) ProtoMessage() {}
 
 func (x *PreviousResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[12]
+	mi := &file_stream_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1278,7 @@ func (x *PreviousResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousResponse.ProtoReflect.Descriptor instead.
 func (*PreviousResponse) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{12}
+	return file_stream_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PreviousResponse) GetOutcomes() []PreviousResponse_Outcome {
@@ -1302,7 +1374,13 @@ const file_stream_proto_rawDesc = "" +
 	"\tKIND_LIVE\x10\x06\x12\x10\n" +
 	"\fKIND_DROPPED\x10\a\x12\x10\n" +
 	"\fKIND_TOO_OLD\x10\b\x12\x10\n" +
-	"\fKIND_LAGGING\x10\t\"K\n" +
+	"\fKIND_LAGGING\x10\t\"t\n" +
+	"\n" +
+	"PartsFrame\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
+	"\x05sizes\x18\x03 \x03(\rR\x05sizes\x12\x18\n" +
+	"\achanges\x18\x04 \x01(\fR\achanges\"K\n" +
 	"\vHistoryPart\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1357,10 +1435,11 @@ const file_stream_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_ABSENT\x10\x01\x12\x11\n" +
-	"\rOUTCOME_FOUND\x10\x022\x87\x01\n" +
+	"\rOUTCOME_FOUND\x10\x022\xc7\x01\n" +
 	"\tPublisher\x12D\n" +
 	"\x06Stream\x12\x1b.rangefeed.v1.StreamRequest\x1a\x19.rangefeed.v1.StreamFrame(\x010\x01\x124\n" +
-	"\x04Echo\x12\x15.rangefeed.v1.Padding\x1a\x15.rangefeed.v1.Padding2\x99\x01\n" +
+	"\x04Echo\x12\x15.rangefeed.v1.Padding\x1a\x15.rangefeed.v1.Padding\x12>\n" +
+	"\x05Parts\x12\x19.rangefeed.v1.StreamHello\x1a\x18.rangefeed.v1.PartsFrame0\x012\x99\x01\n" +
 	"\aHistory\x12C\n" +
 	"\x04Read\x12\x1c.rangefeed.v1.HistoryRequest\x1a\x1d.rangefeed.v1.HistoryResponse\x12I\n" +
 	"\bPrevious\x12\x1d.rangefeed.v1.PreviousRequest\x1a\x1e.rangefeed.v1.PreviousResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
@@ -1378,7 +1457,7 @@ func file_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_stream_proto_goTypes = []any{
 	(StreamEvent_Kind)(0),         // 0: rangefeed.v1.StreamEvent.Kind
 	(HistoryRequest_Kind)(0),      // 1: rangefeed.v1.HistoryRequest.Kind
@@ -1391,41 +1470,44 @@ var file_stream_proto_goTypes = []any{
 	(*StreamFrame)(nil),           // 8: rangefeed.v1.StreamFrame
 	(*StreamPrevious)(nil),        // 9: rangefeed.v1.StreamPrevious
 	(*StreamEvent)(nil),           // 10: rangefeed.v1.StreamEvent
-	(*HistoryPart)(nil),           // 11: rangefeed.v1.HistoryPart
-	(*HistoryRequest)(nil),        // 12: rangefeed.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 13: rangefeed.v1.HistoryResponse
-	(*PreviousRequest)(nil),       // 14: rangefeed.v1.PreviousRequest
-	(*PreviousResponse)(nil),      // 15: rangefeed.v1.PreviousResponse
-	(*Watermark)(nil),             // 16: rangefeed.v1.Watermark
-	(*Laggard)(nil),               // 17: rangefeed.v1.Laggard
+	(*PartsFrame)(nil),            // 11: rangefeed.v1.PartsFrame
+	(*HistoryPart)(nil),           // 12: rangefeed.v1.HistoryPart
+	(*HistoryRequest)(nil),        // 13: rangefeed.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 14: rangefeed.v1.HistoryResponse
+	(*PreviousRequest)(nil),       // 15: rangefeed.v1.PreviousRequest
+	(*PreviousResponse)(nil),      // 16: rangefeed.v1.PreviousResponse
+	(*Watermark)(nil),             // 17: rangefeed.v1.Watermark
+	(*Laggard)(nil),               // 18: rangefeed.v1.Laggard
 }
 var file_stream_proto_depIdxs = []int32{
 	6,  // 0: rangefeed.v1.StreamRequest.hello:type_name -> rangefeed.v1.StreamHello
 	7,  // 1: rangefeed.v1.StreamRequest.subscribe:type_name -> rangefeed.v1.StreamSubscribe
 	4,  // 2: rangefeed.v1.StreamHello.target:type_name -> rangefeed.v1.StreamTarget
 	10, // 3: rangefeed.v1.StreamFrame.events:type_name -> rangefeed.v1.StreamEvent
-	16, // 4: rangefeed.v1.StreamFrame.watermark:type_name -> rangefeed.v1.Watermark
+	17, // 4: rangefeed.v1.StreamFrame.watermark:type_name -> rangefeed.v1.Watermark
 	9,  // 5: rangefeed.v1.StreamFrame.previous:type_name -> rangefeed.v1.StreamPrevious
 	0,  // 6: rangefeed.v1.StreamEvent.kind:type_name -> rangefeed.v1.StreamEvent.Kind
-	17, // 7: rangefeed.v1.StreamEvent.laggard:type_name -> rangefeed.v1.Laggard
+	18, // 7: rangefeed.v1.StreamEvent.laggard:type_name -> rangefeed.v1.Laggard
 	4,  // 8: rangefeed.v1.HistoryRequest.target:type_name -> rangefeed.v1.StreamTarget
 	1,  // 9: rangefeed.v1.HistoryRequest.kind:type_name -> rangefeed.v1.HistoryRequest.Kind
-	11, // 10: rangefeed.v1.HistoryRequest.parts:type_name -> rangefeed.v1.HistoryPart
-	11, // 11: rangefeed.v1.HistoryResponse.unread:type_name -> rangefeed.v1.HistoryPart
-	11, // 12: rangefeed.v1.HistoryResponse.unresolved:type_name -> rangefeed.v1.HistoryPart
-	11, // 13: rangefeed.v1.HistoryResponse.elsewhere:type_name -> rangefeed.v1.HistoryPart
+	12, // 10: rangefeed.v1.HistoryRequest.parts:type_name -> rangefeed.v1.HistoryPart
+	12, // 11: rangefeed.v1.HistoryResponse.unread:type_name -> rangefeed.v1.HistoryPart
+	12, // 12: rangefeed.v1.HistoryResponse.unresolved:type_name -> rangefeed.v1.HistoryPart
+	12, // 13: rangefeed.v1.HistoryResponse.elsewhere:type_name -> rangefeed.v1.HistoryPart
 	4,  // 14: rangefeed.v1.PreviousRequest.target:type_name -> rangefeed.v1.StreamTarget
 	2,  // 15: rangefeed.v1.PreviousResponse.outcomes:type_name -> rangefeed.v1.PreviousResponse.Outcome
 	5,  // 16: rangefeed.v1.Publisher.Stream:input_type -> rangefeed.v1.StreamRequest
 	3,  // 17: rangefeed.v1.Publisher.Echo:input_type -> rangefeed.v1.Padding
-	12, // 18: rangefeed.v1.History.Read:input_type -> rangefeed.v1.HistoryRequest
-	14, // 19: rangefeed.v1.History.Previous:input_type -> rangefeed.v1.PreviousRequest
-	8,  // 20: rangefeed.v1.Publisher.Stream:output_type -> rangefeed.v1.StreamFrame
-	3,  // 21: rangefeed.v1.Publisher.Echo:output_type -> rangefeed.v1.Padding
-	13, // 22: rangefeed.v1.History.Read:output_type -> rangefeed.v1.HistoryResponse
-	15, // 23: rangefeed.v1.History.Previous:output_type -> rangefeed.v1.PreviousResponse
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
+	6,  // 18: rangefeed.v1.Publisher.Parts:input_type -> rangefeed.v1.StreamHello
+	13, // 19: rangefeed.v1.History.Read:input_type -> rangefeed.v1.HistoryRequest
+	15, // 20: rangefeed.v1.History.Previous:input_type -> rangefeed.v1.PreviousRequest
+	8,  // 21: rangefeed.v1.Publisher.Stream:output_type -> rangefeed.v1.StreamFrame
+	3,  // 22: rangefeed.v1.Publisher.Echo:output_type -> rangefeed.v1.Padding
+	11, // 23: rangefeed.v1.Publisher.Parts:output_type -> rangefeed.v1.PartsFrame
+	14, // 24: rangefeed.v1.History.Read:output_type -> rangefeed.v1.HistoryResponse
+	16, // 25: rangefeed.v1.History.Previous:output_type -> rangefeed.v1.PreviousResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1437,14 +1519,14 @@ func file_stream_proto_init() {
 		return
 	}
 	file_range_proto_init()
-	file_stream_proto_msgTypes[11].OneofWrappers = []any{}
+	file_stream_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stream_proto_rawDesc), len(file_stream_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Publisher_Stream_FullMethodName = "/rangefeed.v1.Publisher/Stream"
 	Publisher_Echo_FullMethodName   = "/rangefeed.v1.Publisher/Echo"
+	Publisher_Parts_FullMethodName  = "/rangefeed.v1.Publisher/Parts"
 )
 
 // PublisherClient is the client API for Publisher service.
@@ -34,6 +35,9 @@ type PublisherClient interface {
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamFrame], error)
 	// Echo returns what it is sent, which shows that large packets pass both ways.
 	Echo(ctx context.Context, in *Padding, opts ...grpc.CallOption) (*Padding, error)
+	// Parts streams the changes of logged parts as their locks are proposed, from the present on.
+	// Frames that the caller is too slow for are left out. It needs cluster version 4.
+	Parts(ctx context.Context, in *StreamHello, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PartsFrame], error)
 }
 
 type publisherClient struct {
@@ -67,6 +71,25 @@ func (c *publisherClient) Echo(ctx context.Context, in *Padding, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *publisherClient) Parts(ctx context.Context, in *StreamHello, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PartsFrame], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Publisher_ServiceDesc.Streams[1], Publisher_Parts_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StreamHello, PartsFrame]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Publisher_PartsClient = grpc.ServerStreamingClient[PartsFrame]
+
 // PublisherServer is the server API for Publisher service.
 // All implementations must embed UnimplementedPublisherServer
 // for forward compatibility.
@@ -76,6 +99,9 @@ type PublisherServer interface {
 	Stream(grpc.BidiStreamingServer[StreamRequest, StreamFrame]) error
 	// Echo returns what it is sent, which shows that large packets pass both ways.
 	Echo(context.Context, *Padding) (*Padding, error)
+	// Parts streams the changes of logged parts as their locks are proposed, from the present on.
+	// Frames that the caller is too slow for are left out. It needs cluster version 4.
+	Parts(*StreamHello, grpc.ServerStreamingServer[PartsFrame]) error
 	mustEmbedUnimplementedPublisherServer()
 }
 
@@ -91,6 +117,9 @@ func (UnimplementedPublisherServer) Stream(grpc.BidiStreamingServer[StreamReques
 }
 func (UnimplementedPublisherServer) Echo(context.Context, *Padding) (*Padding, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Echo not implemented")
+}
+func (UnimplementedPublisherServer) Parts(*StreamHello, grpc.ServerStreamingServer[PartsFrame]) error {
+	return status.Errorf(codes.Unimplemented, "method Parts not implemented")
 }
 func (UnimplementedPublisherServer) mustEmbedUnimplementedPublisherServer() {}
 func (UnimplementedPublisherServer) testEmbeddedByValue()                   {}
@@ -138,6 +167,17 @@ func _Publisher_Echo_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Publisher_Parts_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(StreamHello)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PublisherServer).Parts(m, &grpc.GenericServerStream[StreamHello, PartsFrame]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Publisher_PartsServer = grpc.ServerStreamingServer[PartsFrame]
+
 // Publisher_ServiceDesc is the grpc.ServiceDesc for Publisher service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -156,6 +196,11 @@ var Publisher_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Publisher_Stream_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "Parts",
+			Handler:       _Publisher_Parts_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "stream.proto",

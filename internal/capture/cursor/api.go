@@ -47,6 +47,9 @@ type Request struct {
 	Keys      span.Set
 	Partition change.Partition
 	Order     Order
+	// Confirmed keeps the cursor to what the stores have applied, though the join may have taken the log further.
+	// It is for ByCommit only.
+	Confirmed bool
 }
 
 // MaxBatchBytes bounds a batch's changes, unless it holds a single larger one. A

@@ -122,6 +122,9 @@ func (c *cursor) step() (batch Batch, more bool) {
 			c.startSlice(until)
 			return Batch{}, false
 		}
+	} else if ceiling, held := c.confirmedShortOf(r); held {
+		// The same frame is read again, when the stores have come further.
+		return c.take(r.Frame.Changes, change.Position{TS: ceiling}), false
 	} else {
 		c.offset = r.Next
 		c.leaveSpools()
@@ -133,6 +136,19 @@ func (c *cursor) step() (batch Batch, more bool) {
 		}
 	}
 	return c.readPending()
+}
+
+// confirmedShortOf reports whether the cursor must stop short of a frame's end, and where.
+func (c *cursor) confirmedShortOf(r log.Read) (ceiling timestamp.TS, held bool) {
+	if !c.req.Confirmed {
+		return 0, false
+	}
+	end := r.Frame.Through
+	if end == 0 && len(r.Frame.Changes) > 0 {
+		end = r.Frame.Changes.Last().TS()
+	}
+	ceiling = max(c.shard.Frontier(), c.resolved)
+	return ceiling, ceiling < end
 }
 
 // widen borrows a wide buffer, if one is idle.
@@ -164,7 +180,7 @@ func (c *cursor) readPending() (batch Batch, more bool) {
 	var err error
 	switch {
 	case after < view.Sealed:
-		return Batch{}, true
+		return Batch{}, c.gapEnd == 0 // The join may have sealed a gap that the stores cannot fill yet.
 	case c.limited && after < until && after >= view.Lost:
 		picker := pending.NewPicker(c.at, until, c.shard.BlockBytes(), c.wants)
 		if err = view.Pick(picker, 0); err == nil {
@@ -234,7 +250,8 @@ func (c *cursor) moveTo(through change.Position, changes change.Block) Batch {
 
 // blocked reports whether a ByKey cursor can deliver nothing, whatever arrives, until the stores fill a gap.
 func (c *cursor) blocked() bool {
-	return c.replay.slice != nil || c.early.missedSome(c, c.shard.Pending())
+	view := c.shard.Pending()
+	return c.replay.slice != nil || c.early.missedSome(c, view) || c.gapEnd != 0 && c.at.Complete() < view.Sealed
 }
 
 func (c *cursor) HeldBy() *Blocker {

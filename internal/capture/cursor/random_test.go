@@ -24,10 +24,16 @@ func FuzzEveryCursorKeepsItsPromises(f *testing.F) {
 }
 
 func play(t *testing.T, seed uint64, subsets ...span.Set) {
+	playStory(t, seed, false, subsets)
+}
+
+func playStory(t *testing.T, seed uint64, joins bool, subsets []span.Set) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	s := &story{world: newWorld(t, []int64{2 << 10, 16 << 10, 1 << 20}[rng.IntN(3)]), rng: rng, stuck: -1, subsets: subsets}
 	for range 600 {
-		s.step()
+		if s.step(); joins && s.rng.IntN(10) == 0 {
+			s.join()
+		}
 	}
 	s.settle()
 	for _, r := range s.readers {
@@ -90,6 +96,7 @@ func (s *story) commitSome() {
 
 func (s *story) addReader() {
 	req := Request{From: s.now - timestamp.TS(s.rng.IntN(1+s.rng.IntN(200)))*tick/2, Order: Order(s.rng.IntN(2))}
+	req.Confirmed = s.joined != 0 && req.Order == ByCommit && s.rng.IntN(2) == 0
 	if s.rng.IntN(4) == 0 {
 		req.Until = req.From + timestamp.TS(s.rng.IntN(300))*tick/2
 	}

@@ -47,6 +47,7 @@ type world struct {
 	horizon  timestamp.TS
 	silent   []byte // A scan of this key never ends.
 	resolved [4]timestamp.TS
+	joined   timestamp.TS
 	scans    int
 	scanned  int // Changes.
 	visited  int // Changes, those of other partitions included.
@@ -363,7 +364,7 @@ func (r *reader) check(b Batch) {
 	if b.Checkpoint == 0 {
 		return
 	}
-	if b.Checkpoint <= r.checkpoint || b.Checkpoint > min(r.req.Until, r.w.resolvedOf(r.req.Keys)) {
+	if b.Checkpoint <= r.checkpoint || b.Checkpoint > min(r.req.Until, r.w.completeFor(r.req)) {
 		r.fatalf("checkpoint %s is out of bounds", b.Checkpoint)
 	}
 	var sum change.Sum

@@ -96,7 +96,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	framer := &log.Framer{MaxBytes: k.cfg.Shard.BlockBytes(), Emit: k.cfg.Shard.AppendPrevious}
 	for {
 		sealed := k.cfg.Shard.Sealed()
-		due, followed := k.takeDue(k.cfg.Shard.Head())
+		due, followed := k.takeDue(min(k.cfg.Shard.Head(), k.cfg.Shard.Frontier())) // A value is read only once its store has the commit.
 		if err := k.keep(framer, due); err != nil {
 			return err
 		}

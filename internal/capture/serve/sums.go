@@ -29,7 +29,7 @@ func (s *Server) evidenceFromCursor(ctx context.Context, r *request, from, until
 
 // sumWhile counts from a cursor. It stops short if it has to wait and patient says no.
 func (s *Server) sumWhile(ctx context.Context, r *request, from, until timestamp.TS, patient func() bool) (sum change.Sum, reached timestamp.TS, _ error) {
-	c := s.cfg.Cursors.Open(cursor.Request{From: from, Until: until, Keys: r.Keys, Partition: r.Partition})
+	c := s.cfg.Cursors.Open(cursor.Request{From: from, Until: until, Keys: r.Keys, Partition: r.Partition, Confirmed: r.Confirmed})
 	defer c.Close()
 	for reached = from; ; {
 		// A cursor of a timeline that has ended would wait for ever.
@@ -54,6 +54,7 @@ func (s *Server) sumWhile(ctx context.Context, r *request, from, until timestamp
 // auditShard counts the node's own changes in one of the caller's slots. It gives
 // that up for as long as the keys' checkpoint is stuck.
 func (s *Server) auditShard(ctx context.Context, r *request) (total change.Sum, _ error) {
+	r.Confirmed = true // An audit checks the feed, so it must not rest on the join.
 	var seen timestamp.TS
 	var seenAt time.Time
 	advancing := func() bool {

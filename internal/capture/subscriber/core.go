@@ -41,6 +41,8 @@ type Core struct {
 	distant   distantLeader
 	signs     map[uint64]time.Time // When each store last sent anything, on any stream.
 	absence   absence
+	// unvouched is the highest timestamp that keys have been moved to without their leader's resolved timestamp.
+	unvouched timestamp.TS
 }
 
 // A stream mirrors what one store has said on its current connection.
@@ -67,7 +69,7 @@ type claim struct {
 
 // NewCore returns a Core for the changes above from, of the keys in both sp and partition.
 func NewCore(sp span.Span, partition change.Partition, from timestamp.TS) *Core {
-	return &Core{span: sp, partition: partition, frontier: frontier.New(sp, from), streams: map[uint64]*stream{}, signs: map[uint64]time.Time{}}
+	return &Core{span: sp, partition: partition, frontier: frontier.New(sp, from), streams: map[uint64]*stream{}, signs: map[uint64]time.Time{}, unvouched: from}
 }
 
 // Connect begins a stream, in place of any earlier one to the same store, and
@@ -173,6 +175,7 @@ func (c *Core) news(s *stream, own *claim, e *pb.StreamEvent) error {
 	}
 	switch ts := timestamp.TS(e.GetTs()); e.GetKind() {
 	case pb.StreamEvent_KIND_PROGRESS:
+		c.unvouched = max(c.unvouched, ts)
 		c.frontier.Forward(own.span, ts)
 	case pb.StreamEvent_KIND_LIVE:
 		c.frontier.Forward(own.span, ts)

@@ -19,6 +19,12 @@ const quietAfter = 700 * time.Millisecond
 // Checkpoint returns the timestamp up to which every change has been delivered.
 func (c *Core) Checkpoint() timestamp.TS { return c.frontier.Checkpoint() }
 
+// Resolved and Unvouched make the Core a join.Frontier.
+func (c *Core) Resolved(sp span.Span) timestamp.TS { return c.frontier.Oldest(sp).Resolved }
+
+// Unvouched returns the highest timestamp that any keys were moved to by the start, or by a slice of a catch-up.
+func (c *Core) Unvouched() timestamp.TS { return c.unvouched }
+
 // Oldest returns the keys of sp that are furthest behind, and why. Their
 // timestamp is the checkpoint of sp, or timestamp.Max if sp is outside the shard.
 func (c *Core) Oldest(sp span.Span, now time.Time) frontier.Status {

@@ -215,11 +215,11 @@ func (c *Cluster) Close() error {
 	return nil
 }
 
-// Crashed returns an error that quotes the log of each node that exited without being told to.
+// Crashed returns an error that quotes the log of each node that exited without being told to, or that has ever found a broken promise.
 func (c *Cluster) Crashed() error {
 	var errs []error
 	for _, n := range c.Nodes() {
-		errs = append(errs, n.Crashed())
+		errs = append(errs, n.Crashed(), n.brokenPromise())
 	}
 	return errors.Join(errs...)
 }

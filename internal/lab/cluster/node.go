@@ -217,6 +217,20 @@ func (n *Node) Crashed() error {
 	return fmt.Errorf("%s ended by itself (%s); %s ends with:\n%s", n.Name, p.cmd.ProcessState, n.Log, n.lastWords())
 }
 
+// brokenPromise looks in a capture node's log, which outlasts its restarts and the loss of its directory.
+func (n *Node) brokenPromise() error {
+	if n.Role != Capture {
+		return nil
+	}
+	log, _ := os.ReadFile(n.Log) // A node that has never run has none.
+	for line := range bytes.Lines(log) {
+		if bytes.Contains(line, []byte("broken promise: ")) {
+			return fmt.Errorf("%s has found a broken promise; %s says:\n%s", n.Name, n.Log, line)
+		}
+	}
+	return nil
+}
+
 // lastWords is LogTail, but shows the beginning of a crash, which the stacks of all goroutines follow.
 func (n *Node) lastWords() string {
 	log, _ := os.ReadFile(n.Log) // LogTail reports a failure.

@@ -3,9 +3,10 @@ package publisher
 import "github.com/prometheus/client_golang/prometheus"
 
 type metrics struct {
-	streams prometheus.Gauge
-	last    Counts
-	counted []counted
+	streams        prometheus.Gauge
+	discardedParts prometheus.Counter
+	last           Counts
+	counted        []counted
 }
 
 type counted struct {
@@ -18,7 +19,10 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		r = prometheus.NewRegistry()
 	}
 	m := &metrics{streams: prometheus.NewGauge(prometheus.GaugeOpts{Name: "rangefeed_store_subscribers", Help: "Open streams to capture nodes."})}
-	r.MustRegister(m.streams)
+	m.discardedParts = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "rangefeed_store_discarded_parts_total", Help: "Parts left out of a capture node's stream because it read too slowly.",
+	})
+	r.MustRegister(m.streams, m.discardedParts)
 	add := func(name, help string, of func(Counts) uint64) {
 		c := prometheus.NewCounter(prometheus.CounterOpts{Name: "rangefeed_store_" + name + "_total", Help: help})
 		r.MustRegister(c)

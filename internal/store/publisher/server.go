@@ -29,7 +29,7 @@ const (
 
 // Config says which store a Server speaks for.
 type Config struct {
-	Cluster, Store uint64
+	Cluster, Store, Incarnation uint64
 	// Timeline returns the id of the store's current timeline.
 	Timeline func() uint64
 	Limits   Limits
@@ -48,6 +48,7 @@ type Server struct {
 	open    atomic.Int32
 	scans   sync.WaitGroup
 	closed  chan struct{}
+	parts   parts
 
 	// posted is what the next Flush will run. See post.
 	mu     sync.Mutex

@@ -111,6 +111,8 @@ type Config struct {
 	// Gap returns the latest gap in the log of decisions, as of the last fence or later. It is nil where there is no log.
 	Gap    func() sequence.Gap
 	Limits Limits
+	// Offer, if set, is given each logged part as its locks are proposed, and must copy what it keeps. Serials count from 1.
+	Offer func(serial uint64, part *txn.Effects)
 	// RecordStarts asks control to record incarnations, by store, and at last calls Host.StartsRecorded. It is
 	// bound by the rules of an Env. If it is nil, every start counts as recorded.
 	RecordStarts func(map[uint64]uint64)

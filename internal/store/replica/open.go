@@ -69,7 +69,7 @@ func assemble(cfg Config) *Host {
 	}
 	h.scheduler = &scheduler{
 		base: b, peers: h.peers, quota: h.quota, resolver: h.resolver, pusher: h.pusher, txns: txns, replicas: h.replicas,
-		parts: h.parts, storage: h.storage, proposer: h.proposer, copies: h.copies, waiting: newSet(), confirming: newSet(),
+		parts: h.parts, storage: h.storage, proposer: h.proposer, copies: h.copies, offer: cfg.Offer, waiting: newSet(), confirming: newSet(),
 	}
 	h.scheduler.queue = admission.NewQueue(cfg.Limits.Admission, h.scheduler.refuse)
 	h.pushes = &pushes{

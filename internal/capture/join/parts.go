@@ -1,0 +1,142 @@
+package join
+
+import (
+	"container/list"
+	"errors"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// partLife is how long a part waits for its decision. One that is stamped later still is left to the frontier.
+	partLife = 5 * time.Second
+	// frameBytes is about what a frame takes beside its parts.
+	frameBytes = 200
+)
+
+// A Frame is the parts with consecutive serials from one start of one store.
+type Frame struct {
+	source source
+	first  uint64
+	// ends has the offset in changes at which each part ends. Most parts have none in a node's shard.
+	ends    []uint32
+	changes change.Block
+
+	undecided int
+	heardAt   timestamp.TS
+	place     *list.Element
+}
+
+// A source is one start of a store.
+type source struct{ store, incarnation uint64 }
+
+var errMalformed = errors.New("malformed frame of parts")
+
+// ReadFrame checks what a store has sent, and takes over its memory. It needs no Core, and so no lock.
+func ReadFrame(store uint64, m *pb.PartsFrame) (*Frame, error) {
+	f := &Frame{source: source{store, m.GetIncarnation()}, first: m.GetFirst(), ends: m.GetSizes(), changes: m.GetChanges(), undecided: len(m.GetSizes())}
+	end := 0
+	for i, size := range f.ends {
+		if int(size) > len(f.changes)-end || f.changes[end:end+int(size)].Check() != nil {
+			return nil, errMalformed
+		}
+		end += int(size)
+		f.ends[i] = uint32(end)
+	}
+	if end != len(f.changes) || f.next() <= f.first {
+		return nil, errMalformed
+	}
+	return f, nil
+}
+
+func (f *Frame) next() uint64 { return f.first + uint64(len(f.ends)) }
+
+func (f *Frame) bytes() int { return frameBytes + cap(f.changes) + 4*cap(f.ends) }
+
+// parts holds the frames that have a part without a decision. Serials are dense, so it needs no entry for each part.
+type parts struct {
+	sources map[source]*[]slot // Each in order of serial.
+	byAge   *list.List
+	bytes   int
+}
+
+// A slot repeats its frame's end, so that a search touches no other frame.
+type slot struct {
+	next  uint64
+	frame *Frame
+}
+
+// search returns the index of the first slot that ends after a serial. It runs for each part of the whole cluster.
+func search(slots []slot, serial uint64) int {
+	return sort.Search(len(slots), func(i int) bool { return slots[i].next > serial })
+}
+
+func newParts() parts { return parts{sources: map[source]*[]slot{}, byAge: list.New()} }
+
+// add leaves out a frame that does not follow its source's last, as from a stream that has been replaced.
+func (p *parts) add(f *Frame, now timestamp.TS) {
+	frames := p.sources[f.source]
+	if frames == nil {
+		frames = new([]slot)
+		p.sources[f.source] = frames
+	} else if f.first < (*frames)[len(*frames)-1].next {
+		return
+	}
+	*frames, p.bytes = append(*frames, slot{f.next(), f}), p.bytes+f.bytes()
+	f.heardAt, f.place = now, p.byAge.PushBack(f)
+}
+
+func (p *parts) find(o sequence.Serial) *Frame {
+	frames := p.sources[source{o.Store, o.Incarnation}]
+	if frames == nil {
+		return nil
+	}
+	if i := search(*frames, o.Number); i < len(*frames) && (*frames)[i].frame.first <= o.Number {
+		return (*frames)[i].frame
+	}
+	return nil
+}
+
+func (p *parts) has(o sequence.Serial) bool { return p.find(o) != nil }
+
+// take returns the shard's changes in a part, which has been decided.
+func (p *parts) take(o sequence.Serial) (changes change.Block, found bool) {
+	f := p.find(o)
+	if f == nil {
+		return nil, false
+	}
+	i, start := o.Number-f.first, uint32(0)
+	if i > 0 {
+		start = f.ends[i-1]
+	}
+	if f.undecided--; f.undecided == 0 {
+		p.drop(f)
+	}
+	return f.changes[start:f.ends[i]], true
+}
+
+func (p *parts) drop(f *Frame) {
+	frames := p.sources[f.source]
+	i := search(*frames, f.first)
+	if *frames = slices.Delete(*frames, i, i+1); len(*frames) == 0 {
+		delete(p.sources, f.source)
+	}
+	p.byAge.Remove(f.place)
+	p.bytes -= f.bytes()
+}
+
+func (p *parts) oldest() *Frame { return p.byAge.Front().Value.(*Frame) }
+
+func (p *parts) dropOldest() { p.drop(p.oldest()) }
+
+func (p *parts) expire(frontier timestamp.TS) {
+	for p.byAge.Len() > 0 && p.oldest().heardAt.Add(partLife) < frontier {
+		p.dropOldest()
+	}
+}
