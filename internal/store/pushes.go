@@ -10,8 +10,12 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// pushTimeout bounds a call of the pusher's. It looks for another store long before that.
-const pushTimeout = time.Second
+const (
+	// pushTimeout bounds a call of the pusher's. It looks for another store long before that.
+	pushTimeout = time.Second
+	// locateTimeout is long, since a slow control would have to do the work again. A silent node is passed over far sooner.
+	locateTimeout = 10 * time.Second
+)
 
 // Push implements replica.Env.
 func (s *store) Push(call *push.Call) {
@@ -26,7 +30,7 @@ func (s *store) Push(call *push.Call) {
 // Locate implements replica.Env.
 func (s *store) Locate(keys [][]byte) {
 	s.wg.Go(func() {
-		ctx, cancel := context.WithTimeout(s.ctx, pushTimeout)
+		ctx, cancel := context.WithTimeout(s.ctx, locateTimeout)
 		defer cancel()
 		found, _ := s.link.Locate(ctx, keys...) // The pusher tries again.
 		s.do(func() { s.host.Located(found) })

@@ -2,6 +2,7 @@ package push
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,12 +45,51 @@ func TestAStoreAsksControlForEachPrimaryOnce(t *testing.T) {
 	}
 }
 
-func TestAStoreBeyondItsShareOfLookUpsWaitsButNotForLong(t *testing.T) {
+func TestAStoreFindsThousandsOfPrimariesSoonIfControlIsQuick(t *testing.T) {
 	const locks = maxPushes + 100
-	for stores, least := range map[int]time.Duration{3: 0, 400: maxLocateWait, 1000: maxLocateWait} {
+	for stores, most := range map[int]time.Duration{3: 100 * time.Millisecond, 400: 600 * time.Millisecond, 1000: 600 * time.Millisecond} {
 		_, few := locateAll(stores, 1, 1)
-		if _, many := locateAll(stores, locks, locks); many-few < least || many-few > least+100*time.Millisecond {
+		if _, many := locateAll(stores, locks, locks); many-few > most {
 			t.Errorf("among %d stores, one primary was sought after %s, and the last of %d after %s", stores, few, locks, many)
 		}
+	}
+}
+
+// Four hundred such stores have thousands of parts in doubt, and control has one core for them all.
+// When each asked for all its keys at once, no answer ever came in time, and the cluster never committed again.
+func TestAStoreAsksAStarvedControlForNoMoreThanItAnswersSoon(t *testing.T) {
+	const stores, questions, perKey = 400, 3000, 400 * 5 * time.Microsecond
+	r := newRig()
+	r.routes.Clear()
+	r.SetClusterSize(stores)
+	answered := make([]bool, questions)
+	var states []*pb.RangeState
+	var dueAt time.Duration
+	do := func(work Work) {
+		for _, call := range work.Calls {
+			r.answer(call, txn.Status{MinCommit: timestamp.Max, Decided: true})
+		}
+		for _, key := range work.Locate {
+			states = append(states, &pb.RangeState{Range: &pb.Range{Start: key, End: fmt.Appendf(nil, "%s~", key)}, Leader: near})
+			if dueAt = r.now + time.Duration(len(states))*perKey; dueAt > r.now+time.Second {
+				t.Fatalf("it has asked for %d keys at once", len(work.Locate))
+			}
+		}
+	}
+	for ; slices.Contains(answered, false); r.now += tickInterval {
+		if r.now > 3*questions*perKey/2 {
+			t.Fatalf("after %s, questions are still open", r.now)
+		}
+		if len(states) > 0 && r.now >= dueAt {
+			r.Located(states)
+			states = nil
+		}
+		for i := range answered {
+			if !answered[i] && r.now%(5*tickInterval) == 0 {
+				r.Ask(txn.ID{Start: 1, Primary: fmt.Sprintf("%06d", i)}, func(s txn.Status) { answered[i] = answered[i] || s.Decided })
+			}
+		}
+		do(r.Tick(r.fence, r.now))
+		do(r.Flush())
 	}
 }

@@ -21,6 +21,7 @@ func (p *Pusher) Flush() (work Work) {
 	if !p.asking {
 		return work
 	}
+	p.locate(&work)
 	p.ready = slices.DeleteFunc(p.ready, func(d *destination) bool {
 		asked := d.asked
 		if asked {
@@ -28,7 +29,6 @@ func (p *Pusher) Flush() (work Work) {
 		}
 		return asked
 	})
-	p.locate(&work)
 	p.asking = len(p.unrouted) > 0
 	return work
 }
