@@ -85,8 +85,10 @@ func (d *storeDelay) encode() (store uint64, micros uint32) {
 	return d.store, uint32(min(d.delay, time.Hour).Microseconds())
 }
 
-// SetDelay has every request for a timestamp tell the oracle how long work waits in this store.
-func (l *Link) SetDelay(store uint64, delay time.Duration) { l.delay.Store(&storeDelay{store, delay}) }
+// SetDelay has every request for a timestamp tell the oracle how long work waits in this store, or for the oracle itself.
+func (l *Link) SetDelay(store uint64, delay time.Duration) {
+	l.delay.Store(&storeDelay{store, delay + l.session.Load().overload()})
+}
 
 // A timestampStream is a hedge.Stream in the nodes' own protocol.
 type timestampStream struct {
