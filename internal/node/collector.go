@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
@@ -28,10 +30,10 @@ type tuning struct {
 // tuningFor suits a process with that much of live heap, and of stacks and the runtime's
 // own records. The limit leaves room for half as much garbage as there is live heap: under
 // a fixed one, a node that really needs more would do nothing but collect.
-func tuningFor(liveBytes, otherBytes, minLimitBytes int64) tuning {
-	wanted := otherBytes + liveBytes + liveBytes/2
+func tuningFor(liveBytes, otherBytes, minLimitBytes, extraBytes int64) tuning {
+	wanted := otherBytes + liveBytes + liveBytes/2 + extraBytes
 	return tuning{
-		percent:    min(100*(1+int(minGarbageBytes/max(liveBytes, 1))), maxGCPercent),
+		percent:    min(100*(1+int((minGarbageBytes+extraBytes)/max(liveBytes, 1))), maxGCPercent),
 		limitBytes: max(minLimitBytes, (wanted+limitStepBytes-1)/limitStepBytes*limitStepBytes),
 	}
 }
@@ -52,10 +54,12 @@ func measureMemory() (liveBytes, otherBytes int64) {
 // TuneCollector has the whole process stay within minLimitBytes, or more if its live heap needs that, until ctx ends.
 // Clients can multiply the heap in a tenth of a second, and a percentage alone would then allow gigabytes of garbage.
 // GOGC and GOMEMLIMIT in the environment each take precedence.
-func TuneCollector(ctx context.Context, minLimitBytes int64) {
+// extraBytes, unless it is nil, says how much more garbage may gather.
+func TuneCollector(ctx context.Context, minLimitBytes int64, extraBytes *atomic.Int64) {
+	extraBytes = cmp.Or(extraBytes, new(atomic.Int64))
 	for last := (tuning{}); ctx.Err() == nil; sleep.Aligned(ctx, tuneInterval) {
 		liveBytes, otherBytes := measureMemory()
-		next := tuningFor(liveBytes, otherBytes, minLimitBytes)
+		next := tuningFor(liveBytes, otherBytes, minLimitBytes, extraBytes.Load())
 		if next.percent != last.percent && os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(next.percent)
 		}

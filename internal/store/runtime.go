@@ -26,7 +26,7 @@ func TuneRuntime(ctx context.Context, memory int64) {
 	}
 	relaxTimers()
 	adviseHugePages(min(memory/4, maxHugeBytes))
-	node.TuneCollector(ctx, memory-programBytes-engine.OutsideHeap(memory))
+	node.TuneCollector(ctx, memory-programBytes-engine.OutsideHeap(memory), nil)
 }
 
 func setCores(cores int) {
