@@ -67,6 +67,8 @@ var early = map[string]string{
 	"SinkReport.discards":      "a restored ledger is accepted with other discards than it had",
 	"SinksRecord.deleted":      "a restored ledger whose name was deleted is accepted without its discards",
 
+	"StreamFrame.unguarded":        "see TimestampsResponse.gap_end",
+	"Watermark.unguarded":          "see TimestampsResponse.gap_end",
 	"TimestampsResponse.gap_after": "see TimestampsResponse.gap_end",
 	"TimestampsResponse.gap_end":   "a store that has yet to hear of version 4 takes two-phase locks that the log of decisions passes",
 }

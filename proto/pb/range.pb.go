@@ -406,7 +406,9 @@ type Watermark struct {
 	// How many of the ranges that it has been lowered for are without a quorum.
 	CoveredWithoutQuorum uint32 `protobuf:"varint,3,opt,name=covered_without_quorum,json=coveredWithoutQuorum,proto3" json:"covered_without_quorum,omitempty"`
 	// The time since the watermark last rose, for each of the store's steps in Wait.
-	WaitedMicros  []uint64 `protobuf:"varint,4,rep,packed,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
+	WaitedMicros []uint64 `protobuf:"varint,4,rep,packed,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
+	// See StreamFrame.unguarded. It never falls within one process.
+	Unguarded     uint64 `protobuf:"varint,5,opt,name=unguarded,proto3" json:"unguarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *Watermark) GetWaitedMicros() []uint64 {
 	return nil
 }
 
+func (x *Watermark) GetUnguarded() uint64 {
+	if x != nil {
+		return x.Unguarded
+	}
+	return 0
+}
+
 var File_range_proto protoreflect.FileDescriptor
 
 const file_range_proto_rawDesc = "" +
@@ -500,12 +509,13 @@ const file_range_proto_rawDesc = "" +
 	"\bresolved\x18\x04 \x01(\x04R\bresolved\x12)\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x13.rangefeed.v1.CauseR\x05cause\x12\x10\n" +
 	"\x03txn\x18\x06 \x01(\x04R\x03txn\x12\x18\n" +
-	"\aprimary\x18\a \x01(\fR\aprimary\"\xa9\x01\n" +
+	"\aprimary\x18\a \x01(\fR\aprimary\"\xc7\x01\n" +
 	"\tWatermark\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x121\n" +
 	"\blaggards\x18\x02 \x03(\v2\x15.rangefeed.v1.LaggardR\blaggards\x124\n" +
 	"\x16covered_without_quorum\x18\x03 \x01(\rR\x14coveredWithoutQuorum\x12#\n" +
-	"\rwaited_micros\x18\x04 \x03(\x04R\fwaitedMicros*\xbf\x01\n" +
+	"\rwaited_micros\x18\x04 \x03(\x04R\fwaitedMicros\x12\x1c\n" +
+	"\tunguarded\x18\x05 \x01(\x04R\tunguarded*\xbf\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -569,7 +569,10 @@ type StreamFrame struct {
 	// say when a range begins and ceases to be one.
 	Watermark *Watermark `protobuf:"bytes,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Only while they are asked for. They are taken in before the events and the watermark.
-	Previous      *StreamPrevious `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous *StreamPrevious `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	// Unless it is 0, the store has resolved a range with two-phase locks so far that no guard covers it. The join
+	// must then keep to the frontier, as under a guard of all keys with this stamp. It is taken in before all else.
+	Unguarded     uint64 `protobuf:"varint,6,opt,name=unguarded,proto3" json:"unguarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +640,13 @@ func (x *StreamFrame) GetPrevious() *StreamPrevious {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *StreamFrame) GetUnguarded() uint64 {
+	if x != nil {
+		return x.Unguarded
+	}
+	return 0
 }
 
 // A StreamPrevious has the values that the store's recent commits replaced. They
@@ -1339,13 +1349,14 @@ const file_stream_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xe7\x01\n" +
+	"generation\"\x85\x02\n" +
 	"\vStreamFrame\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\x121\n" +
 	"\x06events\x18\x03 \x03(\v2\x19.rangefeed.v1.StreamEventR\x06events\x125\n" +
 	"\twatermark\x18\x04 \x01(\v2\x17.rangefeed.v1.WatermarkR\twatermark\x128\n" +
-	"\bprevious\x18\x05 \x01(\v2\x1c.rangefeed.v1.StreamPreviousR\bprevious\"<\n" +
+	"\bprevious\x18\x05 \x01(\v2\x1c.rangefeed.v1.StreamPreviousR\bprevious\x12\x1c\n" +
+	"\tunguarded\x18\x06 \x01(\x04R\tunguarded\"<\n" +
 	"\x0eStreamPrevious\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x04R\x04owed\"\xe6\x03\n" +

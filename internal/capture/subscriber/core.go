@@ -119,6 +119,7 @@ func (c *Core) Check(store uint64, f *pb.StreamFrame) (change.Block, error) {
 func (c *Core) Apply(store uint64, f *pb.StreamFrame, now time.Time) ([]*pb.StreamSubscribe, error) {
 	s := c.streams[store]
 	s.heard, s.delivering, c.signs[store] = now, false, now
+	c.unvouched = max(c.unvouched, timestamp.TS(f.GetUnguarded()))
 	for _, e := range f.GetEvents() {
 		if err := c.event(s, e); err != nil {
 			return nil, err

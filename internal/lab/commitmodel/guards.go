@@ -37,6 +37,7 @@ func (t times) end(ts timestamp) timestamp {
 // A leadership is what the key's leader knows.
 type leadership struct {
 	fence, resolved timestamp
+	outran          timestamp // It has resolved the range so far beyond its guards.
 	inherited       timestamp // No other leader has announced more.
 	gaps, guards    times     // What they cover.
 	asked           times     // A guard that is in the log, and on its way here.
@@ -106,7 +107,7 @@ func (s *guardsState) forget() {
 	}
 	s.guards &^= between(0, s.resolved)
 	if s.missing != 0 { // No guard matters to a leader without locks.
-		s.gap, s.leadership = 0, leadership{fence: s.fence, resolved: s.resolved}
+		s.gap, s.leadership = 0, leadership{fence: s.fence, resolved: s.resolved, outran: s.outran}
 	}
 }
 
@@ -190,9 +191,7 @@ func (x *guarding) leaderSteps(s *guardsState, move guardMover) {
 			x.succeed(n, s.neighbour)
 		})
 	}
-	move("the leader resolves the range", func(n *guardsState) {
-		n.resolved = max(s.resolved, x.limit(s))
-	})
+	move("the leader resolves the range", x.resolve)
 }
 
 // succeed begins a leadership with some guards. Its store may have heard of the same gaps.
@@ -206,19 +205,19 @@ func (x *guarding) succeed(s *guardsState, guards times) {
 	}
 }
 
-// limit returns how far the range may be resolved.
-func (x *guarding) limit(s *guardsState) timestamp {
+func (x *guarding) resolve(s *guardsState) {
 	if s.lock == 0 {
-		return s.fence
+		s.resolved = s.fence
+		return
 	}
-	limit, begun := min(s.fence, s.lock-1), max(s.lock-1, s.resolved)
-	if s.unguarded || !x.follows(LockKeepsToGuard) {
-		return limit
-	}
+	s.resolved = max(s.resolved, min(s.fence, s.lock-1))
+	begun := max(s.lock-1, s.resolved)
 	if !x.follows(RenewalAwaitsPush) {
 		begun = s.fence
 	}
-	return min(limit, max((s.gaps|s.guards).end(begun), 1)-1)
+	if s.resolved >= (s.gaps|s.guards).end(begun) && !s.unguarded && x.follows(OutrunGuardBlinds) {
+		s.outran = s.resolved
+	}
 }
 
 func (x *guarding) lockSteps(s *guardsState, move guardMover) {
@@ -246,6 +245,9 @@ func (x *guarding) lockSteps(s *guardsState, move guardMover) {
 
 // announce sends capture a watermark.
 func (x *guarding) announce(s *guardsState) {
+	if s.outran != 0 {
+		s.blindTo = max(s.blindTo, s.outran+longLife)
+	}
 	if s.frontier = max(s.frontier, s.resolved); x.follows(WatermarkFollowsChanges) {
 		s.missing = 0
 	}

@@ -140,7 +140,7 @@ var needs = map[Rule]struct {
 	EndIsRecorded:               {"EndIsRecorded", smallWorlds["copies"], OneDecision},
 	RestartedNodeCatchesUp:      {"RestartedNodeCatchesUp", smallWorlds["copies"], DecisionsLast},
 	LockNeedsGuard:              {"LockNeedsGuard", smallWorlds["guards"], CheckpointComplete},
-	LockKeepsToGuard:            {"LockKeepsToGuard", smallWorlds["guards"], CheckpointComplete},
+	OutrunGuardBlinds:           {"OutrunGuardBlinds", smallWorlds["guards"], CheckpointComplete},
 	RenewalAwaitsPush:           {"RenewalAwaitsPush", smallWorlds["guards"], CheckpointComplete},
 	WatermarkFollowsChanges:     {"WatermarkFollowsChanges", smallWorlds["guards"], CheckpointComplete},
 	ProgressBlinds:              {"ProgressBlinds", smallWorlds["guards"], CheckpointComplete},

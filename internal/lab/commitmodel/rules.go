@@ -93,7 +93,7 @@ const (
 	// Guards, and the join.
 
 	LockNeedsGuard          // A two-phase lock is taken only under a guard that the range has not been resolved past.
-	LockKeepsToGuard        // While it lasts, the range is resolved only to below a guard's end.
+	OutrunGuardBlinds       // A range that is resolved past its guards while the lock lasts makes capture blind.
 	RenewalAwaitsPush       // A later guard counts once the lock cannot commit at or below its stamp.
 	NewLeaderAssumesFence   // A new leader assumes that the range was resolved up to its highest fence.
 	MergeLosesGuards        // A range's guards do not count once it has absorbed another.

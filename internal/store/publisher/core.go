@@ -89,6 +89,7 @@ type Core struct {
 	byStart *btree.BTreeG[*ledRange]
 
 	watermark timestamp.TS
+	unguarded uint64 // That of the latest watermark.
 	round     uint64 // Counts watermarks.
 	// laggards may still have ranges that are no longer led.
 	laggards    []*ledRange
@@ -245,7 +246,7 @@ func (c *Core) Commit(rangeID uint64, ch change.Change) {
 // Subscribers get only its timestamp. They hear once that a range has become a laggard and once
 // that it has caught up, so their work does not grow with the number of ranges that are stuck.
 func (c *Core) Watermark(w *pb.Watermark) {
-	c.watermark = timestamp.TS(w.GetTs())
+	c.watermark, c.unguarded = timestamp.TS(w.GetTs()), w.GetUnguarded()
 	c.round++
 	for _, l := range w.GetLaggards() {
 		r := c.ranges[l.GetRangeId()]

@@ -18,6 +18,7 @@ var ErrNotReading = errors.New("the subscriber has stopped reading")
 
 // A Session is one subscriber's stream.
 type Session struct {
+	unguarded uint64 // The latest that it has been told.
 	core      *Core
 	span      span.Span
 	partition change.Partition
@@ -77,7 +78,13 @@ func (s *Session) Due() bool { return s.outbox.due() }
 func (s *Session) Pending() bool { return len(s.outbox.frames) > 0 }
 
 // Next takes the next frame, which is empty if nothing is pending.
-func (s *Session) Next() *pb.StreamFrame { return s.outbox.next() }
+func (s *Session) Next() *pb.StreamFrame {
+	f := s.outbox.next()
+	if s.unguarded < s.core.unguarded {
+		s.unguarded, f.Unguarded = s.core.unguarded, s.core.unguarded
+	}
+	return f
+}
 
 // Subscribe begins subscriptions, in place of any that the same ranges had.
 func (s *Session) Subscribe(requests []*pb.StreamSubscribe) {

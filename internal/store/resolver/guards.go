@@ -16,9 +16,10 @@ import (
 // two-phase lock must be below the end of a guard whose stamp is below the lock's commit. Two rules see to that:
 //
 //   - A lock is taken only under a guard that ends above all that any leader may have announced of the range.
-//   - While it lasts, the range is resolved only to below the end of a guard whose stamp its locks have been pushed past.
+//   - While it lasts, the range should be below the end of a guard whose stamp its locks have been pushed past. Where it is not,
+//     as under a new leader, the watermark says so. Capture, which the earlier guard has held until then, takes that as the next.
 //
-// A gap in the log is a guard of all keys that costs nothing. So while the log is off, no rule here holds anything back.
+// A gap in the log is a guard of all keys that costs nothing. So while the log is off, no lock waits.
 // journal/guards.md has the reasons, and internal/lab/commitmodel checks the rules.
 
 const (
@@ -99,6 +100,8 @@ type guards struct {
 	allKeys cover
 	logging bool // The latest fence lay beyond the latest gap.
 	wanted  []Guard
+	// unguarded is the highest that a range with two-phase locks has been resolved to beyond its guards.
+	unguarded timestamp.TS
 	// So many ranges have needed a guard in the period that ends at periodEnd, and in the one before.
 	needy, needyBefore int
 	periodEnd          timestamp.TS
@@ -136,37 +139,23 @@ func (rs *Resolver) guardEnd(r *Range, ts timestamp.TS) timestamp.TS {
 	return max(rs.allKeys.end(ts), r.cover.end(ts))
 }
 
-// guardLimit returns how far its guards let r be resolved, and a two-phase holder if that is the reason.
-func (rs *Resolver) guardLimit(r *Range, goal timestamp.TS) (limit timestamp.TS, blocker *txn.Holder) {
+// checkGuards follows each advance of r. It notes whether r's two-phase locks have outrun their guards, and renews those in good time.
+func (rs *Resolver) checkGuards(r *Range) {
 	holders, below := r.Locks.Holders(), r.InFlight-1
 	if len(holders) > 0 {
 		below = min(below, holders[0].Hold()-1)
 	}
-	end := rs.guardEnd(r, max(below, r.resolved)) // No commit to come is at or below that.
-	if goal < end {
-		return goal, nil
+	outrun := r.resolved >= rs.guardEnd(r, max(below, r.resolved)) // No commit to come is at or below those two.
+	if !outrun && !rs.logging || r.Locking == 0 && !slices.ContainsFunc(holders, twoPhase) {
+		return
 	}
-	if blocker = r.twoPhaseHolder(); blocker == nil && r.Locking == 0 {
-		return goal, nil
+	if outrun {
+		rs.unguarded = max(rs.unguarded, r.resolved)
 	}
-	return max(end, 1) - 1, blocker
+	rs.keepGuarded(r, r.group.confirmed)
 }
 
-func (r *Range) twoPhaseHolder() *txn.Holder {
-	for _, h := range r.Locks.Holders() {
-		if !h.Sequenced() {
-			return h
-		}
-	}
-	return nil
-}
-
-// renewGuards keeps the guards of a range with two-phase locks ahead of its confirmed fence.
-func (rs *Resolver) renewGuards(r *Range) {
-	if rs.logging && (r.Locking > 0 || r.twoPhaseHolder() != nil) {
-		rs.keepGuarded(r, r.group.confirmed)
-	}
-}
+func twoPhase(h *txn.Holder) bool { return !h.Sequenced() }
 
 // keepGuarded asks for a guard if r's latest is past half its life.
 func (rs *Resolver) keepGuarded(r *Range, now timestamp.TS) {

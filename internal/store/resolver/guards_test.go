@@ -82,24 +82,33 @@ func TestAFirstLockWaitsForABriefGuardAndSteadyOnesForNone(t *testing.T) {
 	}
 }
 
-func TestALockHoldsItsRangeAtItsGuardsEndUntilItIsPushedPastTheNext(t *testing.T) {
+func TestALockThatOutrunsItsGuardsHoldsNothingBackAndTheWatermarkSaysSo(t *testing.T) {
 	s, ranges := loggedStore(1)
 	r := ranges[0]
 	s.mayLock(r)
 	s.grant()
 	end := s.probe.Fence.Add(briefLife)
 	s.lock(r, 1)
-	for range 50 {
+	follow := func() (resolved, unguarded timestamp.TS) {
 		s.push(r)
-		s.round()
+		w := s.round()
+		if hold := r.Locks.Holders()[0].Hold(); promised(w, r) != hold-1 {
+			t.Fatalf("the range is resolved to %d, and its lock would allow %d", promised(w, r), hold-1)
+		}
+		return promised(w, r), timestamp.TS(w.Unguarded)
+	}
+	for range 50 {
+		if resolved, unguarded := follow(); resolved < end && unguarded != 0 || resolved >= end && unguarded != resolved {
+			t.Fatalf("the guard ends at %d, and the range is at %d, but the watermark says %d", end, resolved, unguarded)
+		}
 	}
 	s.grant()
-	if w := s.round(); promised(w, r) != end-1 || len(w.Laggards) != 1 || w.Laggards[0].Txn != 1 {
-		t.Fatalf("got %v, want the range held at %d by its lock", w, end-1)
-	}
-	s.rounds(pushAge)
-	if s.push(r); promised(s.round(), r) < end {
-		t.Error("the range did not go on under its next guard")
+	renewed := s.probe.Fence
+	for range 200 {
+		s.grant()
+		if resolved, unguarded := follow(); resolved < renewed && unguarded != resolved || unguarded >= renewed {
+			t.Fatalf("the guard was renewed at %d, and the range is at %d, but the watermark says %d", renewed, resolved, unguarded)
+		}
 	}
 }
 
@@ -191,7 +200,7 @@ func TestCaptureIsNeverFreeToPassALock(t *testing.T) {
 				holds := func(g logged) bool {
 					return g.Span.Contains(r.Range.Start) && g.stamp < r.Locks.Holders()[0].Hold() && promised(w, r) < g.stamp.Add(g.Life)
 				}
-				if len(r.Locks.Holders()) > 0 && !slices.ContainsFunc(log, holds) {
+				if len(r.Locks.Holders()) > 0 && promised(w, r) > timestamp.TS(w.Unguarded) && !slices.ContainsFunc(log, holds) {
 					t.Fatalf("seed %d, step %d: range %d is resolved to %d, and no guard holds capture below its lock", seed, step, r.Range.Id, promised(w, r))
 				}
 			}
