@@ -16,6 +16,7 @@ go test ./internal/lab/sim -run TestOnPebble -pebble-seeds 5000 -v      # on the
 go test ./internal/lab/sim -run TestWithChurn -churn-seeds 5000 -v      # with churn
 go test ./internal/lab/sim -run TestWithSwappedDisks -swap-seeds 5000   # with disks that are swapped
 go test ./internal/lab/sim -run TestAmongManyStores -large-seeds 5000   # with the fences and the patience of a large cluster
+go test ./internal/lab/sim -run TestSeedsWithALog -log-seeds 5000       # with the log of decisions, the join, and nodes that stall
 ```
 
 `make test` also runs 200 seeds **on the real engine**: Pebble and the Raft log's files, on a file system in memory that

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/beat"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -73,6 +74,7 @@ type pulse struct {
 	follows bool // It gets beats, and not fences of its own.
 	fencing bool // It is waiting for the oracle.
 	asked   pb.Pace
+	gap     sequence.Gap
 
 	lastTick time.Duration
 	ticks    int // Only the latest that was planned counts.
@@ -118,8 +120,9 @@ func (p *process) askForFence() {
 }
 
 func (p *process) sendFence(fence timestamp.TS, pace pb.Pace, next time.Duration) {
+	gap := p.w.latestGap()
 	p.after(p.w.latency(), func() {
-		p.fencing, p.asked = false, pace
+		p.fencing, p.asked, p.gap = false, pace, p.gap.Later(gap)
 		p.host.Fence(fence)
 		p.host.SetFenceGap(next + beat.Allowance(p.w.idleStores))
 		if p.follows {

@@ -34,6 +34,7 @@ type capture struct {
 	waiting *pending.Set
 	streams []*stream
 	paused  bool
+	joining
 
 	sealed   timestamp.TS // The consumer's last checkpoint.
 	lineages int
@@ -73,6 +74,7 @@ func (c *capture) restart(from timestamp.TS) {
 	c.core = subscriber.NewCore(span.Span{}, change.Partition{}, from)
 	c.waiting = pending.NewSet(vfs.NewMem(), "", pick(c.w, 100, 1000))
 	c.waiting.Restart(from)
+	c.startJoin()
 	c.conn = history.Conn{
 		Interval: history.Interval{Call: c.w.now}, Lineage: fmt.Sprint(c.index, "/", c.lineages), Node: fmt.Sprint("capture ", c.index),
 		Request: history.Request{Resume: history.TS(from)}, Accepted: true, From: history.TS(from),
@@ -133,6 +135,12 @@ func (s *stream) pump() {
 	}
 }
 
+func (c *capture) resume() {
+	c.paused = false
+	c.advanceJoin()
+	c.catchUp()
+}
+
 func (c *capture) catchUp() {
 	for _, s := range slices.Clone(c.streams) {
 		for !c.paused && !s.closed && len(s.backlog) > 0 {
@@ -156,6 +164,7 @@ func (s *stream) receive(encoded []byte) {
 	}
 	changes, err := c.core.Check(s.p.store, frame)
 	must(err)
+	c.arrived(changes)
 	c.waiting.Add(changes)
 	requests, err := c.core.Apply(s.p.store, frame, epoch.Add(w.now))
 	if tooOld, ok := errors.AsType[*subscriber.TooOldError](err); ok {
@@ -179,6 +188,7 @@ func (s *stream) receive(encoded []byte) {
 	if checkpoint := c.core.Checkpoint(); checkpoint > c.sealed {
 		c.seal(checkpoint)
 	}
+	c.advanceJoin()
 }
 
 func (c *capture) seal(checkpoint timestamp.TS) {

@@ -19,14 +19,16 @@ type office struct {
 	stepAt    time.Duration // Zero unless a step is planned.
 	// Once it is deposed, last is its latest timestamp, and it may go up to reserved.
 	last, reserved timestamp.TS
+	segment
 }
 
-func (w *world) newOffice() *office {
+func (w *world) newOffice(floor timestamp.TS) *office {
 	o := &office{w: w}
 	o.sequencer = sequence.NewSequencer[*session](o)
 	for range w.idleStores {
 		o.sequencer.Open(&session{})
 	}
+	o.beginSegment(floor)
 	return o
 }
 
@@ -60,6 +62,9 @@ func (o *office) Take(count uint32) (last timestamp.TS, ok bool) {
 
 func (o *office) step() {
 	w := o.w
+	if o.stopped {
+		return
+	}
 	again := o.sequencer.Step(w.now, (*session).sendDown)
 	if stamps := o.sequencer.Unfenced(); stamps > 0 && !o.deposed() {
 		w.count("stamps that wait for a beat", stamps)
@@ -169,6 +174,6 @@ func (w *world) replaceOracle(*machine) func() {
 	old := w.office
 	old.last = w.control.timestamp()
 	old.reserved = old.last.Add(reserve)
-	w.office, w.control.last, w.control.skew = w.newOffice(), old.reserved, w.control.skew+reserve
+	w.office, w.control.last, w.control.skew = w.newOffice(old.reserved), old.reserved, w.control.skew+reserve
 	return nil
 }

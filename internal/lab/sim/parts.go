@@ -24,6 +24,8 @@ type sequencing struct {
 	sent   []*sequenced
 	// idleStores are further stores that have a session, but no ranges. They give the run the pace and the fences of a large cluster.
 	idleStores int
+	// One transaction in twoPhaseOdds commits in two phases.
+	twoPhaseOdds int
 }
 
 // mixProtocols has half of a run's transactions sent in parts, on two seeds of three.
@@ -34,8 +36,8 @@ func (w *world) mixProtocols(seed uint64) {
 }
 
 func (w *world) startSequencing(idleStores int) {
-	w.sequencing = sequencing{stamps: map[timestamp.TS]timestamp.TS{}, voted: map[sequence.Part]bool{}, idleStores: idleStores}
-	w.office = w.newOffice()
+	w.sequencing = sequencing{stamps: map[timestamp.TS]timestamp.TS{}, voted: map[sequence.Part]bool{}, idleStores: idleStores, twoPhaseOdds: 2}
+	w.office = w.newOffice(0)
 }
 
 // RunAmongManyStores is [Run] in a cluster so large that the sequencer makes no fences, and repeats the beats instead.

@@ -1,0 +1,257 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// This file models the log of decisions behind the real sequencer. A batch takes a while to become durable,
+// and a successor may or may not find one that was not. internal/lab/commitmodel has the log's three copies.
+
+// decisions is the state of a run with a log.
+type decisions struct {
+	setting *pb.DecisionLog // Nil in other runs.
+	offices []*office       // Oldest first.
+	slowLog time.Duration
+	// unsureUntil is where the latest timeline began, and forgets says that such a beginning may lose the log.
+	unsureUntil timestamp.TS
+	forgets     bool
+
+	// These are for the audit.
+	guards []loggedGuard
+	joined map[timestamp.TS]bool // The stamps in complete batches.
+}
+
+// A loggedGuard is a guard or a gap. It holds capture from from on, until its keys are resolved to until.
+type loggedGuard struct {
+	keys        span.Span
+	from, until timestamp.TS
+}
+
+// A segment is one office's share of the log.
+type segment struct {
+	floor    timestamp.TS
+	batches  []*sequence.Batch
+	durable  uint64
+	syncedAt time.Duration
+	ended    bool // No more of its batches become durable, and the rest are gone.
+	stopped  bool // Its process has died.
+	asked    []func()
+
+	logging bool
+	gap     sequence.Gap
+	openGap int // Its place among the guards.
+}
+
+// RunWithLog is [Run] with a log of decisions that is switched on and off, capture nodes that join it, and nodes that stall.
+func RunWithLog(seed uint64, logf func(format string, args ...any)) Result {
+	w := newWorld(seed, logf)
+	w.decisions = decisions{setting: &pb.DecisionLog{}, joined: map[timestamp.TS]bool{}, forgets: seed%5 == 0}
+	w.startSequencing(pick(w, 0, 0, 0, 29, 100))
+	// With few two-phase writers the join is mostly ahead, and with many a store takes a guard of all keys.
+	w.twoPhaseOdds, w.maxRanges = pick(w, 2, 2, 10, 50), pick(w, 6, 6, 6, 40)
+	return w.play(func() {
+		w.switchLog(pick(w, pb.DecisionLog_MODE_ON, pb.DecisionLog_MODE_ON, pb.DecisionLog_MODE_SHADOW, pb.DecisionLog_MODE_OFF))
+		w.build()
+		w.spawn(func(a *actor) { a.harmWith(w.harmSetting, w.slowDownLog, w.beginTimeline, w.cutFromLog) })
+		if w.oneIn(2) {
+			w.startStalls()
+		}
+	}, w.direct)
+}
+
+// switchLog changes the setting. Each node hears of that in its own time.
+func (w *world) switchLog(mode pb.DecisionLog_Mode) {
+	old, at := w.setting, uint64(w.control.last.Add(w.upTo(500*ms)))
+	w.setting = &pb.DecisionLog{Mode: mode, LoggedFrom: old.LoggedFrom, LoggedUntil: old.LoggedUntil}
+	switch was, is := old.Mode != pb.DecisionLog_MODE_OFF, mode != pb.DecisionLog_MODE_OFF; {
+	case is && !was:
+		w.setting.LoggedFrom, w.setting.LoggedUntil = at, 0
+	case !is && (was || old.LoggedUntil == 0):
+		w.setting.LoggedUntil = at + 1
+	}
+	w.note("log: switched to " + mode.Name())
+}
+
+func (w *world) harmSetting(*machine) func() {
+	w.switchLog(pick(w, pb.DecisionLog_MODE_OFF, pb.DecisionLog_MODE_SHADOW, pb.DecisionLog_MODE_ON))
+	return func() { w.switchLog(pb.DecisionLog_MODE_ON) }
+}
+
+func (w *world) slowDownLog(*machine) func() {
+	w.slowLog = w.upTo(pick(w, 30*ms, 400*ms))
+	w.note("log: slow disks", w.slowLog)
+	return func() { w.slowLog = 0 }
+}
+
+// beginTimeline restarts all control nodes, so that the verdicts on all open transactions are unsure. It may set their disks back too.
+func (w *world) beginTimeline(m *machine) func() {
+	w.note("log: timelines")
+	w.replaceOracle(m)
+	w.unsureUntil = w.office.floor
+	for _, o := range w.offices[:len(w.offices)-1] {
+		if o.stopped = true; w.forgets {
+			w.count("log: batches lost", len(o.batches))
+			o.batches, o.ended = nil, true
+		}
+	}
+	return nil
+}
+
+// beginSegment follows the making of an office. Until the office has ended its predecessor's segment, that may grow.
+func (o *office) beginSegment(floor timestamp.TS) {
+	w := o.w
+	if w.setting == nil {
+		return
+	}
+	o.sequencer.Log, o.floor = o, floor
+	o.End(floor)
+	if w.offices = append(w.offices, o); len(w.offices) == 1 {
+		return
+	}
+	old := w.offices[len(w.offices)-2]
+	if !old.logging {
+		w.guards[old.openGap].until = floor.Add(sequence.MaxGuardLife)
+	}
+	w.after(w.latency()+w.slowLog, func() {
+		if !old.ended {
+			kept := int(old.durable) + w.rand.IntN(len(old.batches)-int(old.durable)+1)
+			w.count("log: unsynced batches kept", kept-int(old.durable))
+			w.count("log: unsynced batches dropped", len(old.batches)-kept)
+			old.batches, old.ended = old.batches[:kept], true
+		}
+		for _, later := range w.offices {
+			later.answer()
+		}
+	})
+}
+
+// Terms implements sequence.Log, as do the methods that follow.
+func (o *office) Terms() sequence.Terms {
+	s := o.w.setting
+	return sequence.Terms{Logs: true, Floor: o.floor, Complete: s.Mode != pb.DecisionLog_MODE_OFF && uint64(o.latest()) > s.LoggedFrom}
+}
+
+func (o *office) Begin() timestamp.TS {
+	after, ok := o.Take(1)
+	if !ok {
+		return 0
+	}
+	o.logging, o.gap.End = true, after
+	o.w.guards[o.openGap].until = after.Add(sequence.MaxGuardLife)
+	return after
+}
+
+func (o *office) End(last timestamp.TS) {
+	o.logging, o.gap.After, o.openGap = false, last, len(o.w.guards)
+	until := timestamp.Max
+	if o.reserved != 0 {
+		until = o.reserved.Add(sequence.MaxGuardLife)
+	}
+	o.w.guards = append(o.w.guards, loggedGuard{from: last, until: until})
+}
+
+func (o *office) Append(b *sequence.Batch) uint64 {
+	w := o.w
+	for _, g := range b.Guards {
+		w.guards = append(w.guards, loggedGuard{g.Span, b.Fence, b.Fence.Add(g.Life)})
+		w.count(map[bool]string{false: "log: guards of a range", true: "log: guards of all keys"}[len(g.Span.Start)+len(g.Span.End) == 0 && len(w.control.known) > 1], 1)
+	}
+	for stamp := range b.Stamps() {
+		w.joined[stamp] = b.Complete
+	}
+	b.Find(0, timestamp.Max, func(sequence.Name) bool { return true }, func(name sequence.Name, stamp timestamp.TS) { w.stamps[name.Start] = stamp })
+	if o.ended {
+		return math.MaxUint64
+	}
+	o.batches = append(o.batches, b)
+	number := uint64(len(o.batches))
+	o.syncedAt = max(o.syncedAt, w.now+2*w.latency()+w.slowLog)
+	w.after(o.syncedAt-w.now, func() {
+		if !o.ended {
+			o.durable = number
+			o.step()
+		}
+	})
+	return number
+}
+
+func (o *office) Durable() uint64 { return o.durable }
+
+func (o *office) Publish(b *sequence.Batch) {
+	if !o.stopped {
+		for _, c := range o.w.captures {
+			c.sendBatch(b)
+		}
+	}
+}
+
+func (o *office) Ask(names []sequence.Name, then func([]sequence.Verdict)) {
+	w, unsureUntil := o.w, o.w.unsureUntil
+	o.asked = append(o.asked, func() {
+		verdicts := make([]sequence.Verdict, len(names))
+		for i, name := range names {
+			v := &verdicts[i]
+			for _, earlier := range w.offices[:slices.Index(w.offices, o)+1] {
+				for _, b := range earlier.batches {
+					b.Find(name.Start, name.Start, func(n sequence.Name) bool { return n == name }, func(_ sequence.Name, stamp timestamp.TS) { v.Commit = stamp })
+				}
+			}
+			v.Unsure = name.Start <= unsureUntil
+			w.count("log: verdicts, "+map[bool]string{false: "sure", true: "unsure"}[v.Unsure]+map[bool]string{false: " of none", true: " of a stamp"}[v.Commit != 0], 1)
+		}
+		then(verdicts)
+	})
+	w.after(w.latency(), o.answer)
+}
+
+// answer gives the verdicts that are due, once all earlier segments have ended.
+func (o *office) answer() {
+	earlier := o.w.offices[:slices.Index(o.w.offices, o)]
+	if len(o.asked) == 0 || o.stopped || slices.ContainsFunc(earlier, func(e *office) bool { return !e.ended }) {
+		return
+	}
+	for _, give := range o.asked {
+		give()
+	}
+	o.asked = nil
+	o.step()
+}
+
+func (o *office) latest() timestamp.TS {
+	if o.deposed() {
+		return o.last
+	}
+	return o.w.control.last
+}
+
+// latestGap returns what goes with a fence that has just been taken.
+func (w *world) latestGap() sequence.Gap {
+	if w.setting == nil {
+		return sequence.Gap{End: w.control.last}
+	}
+	o := w.office
+	if !o.logging {
+		o.gap.End = w.control.last
+	}
+	return o.gap
+}
+
+// auditGuard demands that a guard or a gap holds capture below a version which a store had yet to see when it made a promise.
+func (p *promise) auditGuard(w *world, key []byte, version timestamp.TS) {
+	if w.setting == nil || p.through <= p.unguarded || w.joined[version] {
+		return
+	}
+	for _, g := range slices.Backward(w.guards) {
+		if g.from < version && p.through < g.until && g.keys.Contains(key) {
+			return
+		}
+	}
+	object("a guard is false: at %s store %d resolved %q to %d, which ends every guard below its later version at %d", p.at, p.store, key, p.through, version)
+}
