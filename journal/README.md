@@ -105,6 +105,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [what-readers-of-lakes-and-search-must-do](what-readers-of-lakes-and-search-must-do.md): the caveats that no sink can remove.
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
 - [closing-a-period](closing-a-period.md): how a close avoided reading the whole table, and why it reads it again.
+- [closing-as-changes-arrive](closing-as-changes-arrive.md): lanes, seals and a pass in the background, and the verdicts that they share with a close that reads everything.
 - [withholding](withholding.md): where fields are omitted or masked and rows filtered, and how billing is still audited.
 - [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
 - [kafka-one-writer](kafka-one-writer.md): why each partition of a topic has one writer, and what becomes of the topics that had several.

@@ -1,5 +1,7 @@
 # Closing a billing period without reading the whole table
 
+A large ledger now [closes by lanes and seals](closing-as-changes-arrive.md). This entry is about the attempt before that.
+
 ## The problem
 
 Each close added up every row, to show that the last state plus the period's changes is the new state. That took 9.8 s at three million rows of 210 bytes, even for an empty period.

@@ -21,9 +21,9 @@ type Postgres struct {
 	URL string
 }
 
-// StartPostgres starts a server for the length of the test.
-func StartPostgres(t testing.TB) *Postgres {
-	return startPostgres(t, []string{"initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"})
+// StartPostgres starts a server for the length of the test. Each setting is NAME=VALUE.
+func StartPostgres(t testing.TB, settings ...string) *Postgres {
+	return startPostgres(t, []string{"initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"}, settings...)
 }
 
 // StartStandby starts a hot standby of the server for the length of the test. Each setting is NAME=VALUE.

@@ -56,18 +56,18 @@ func invoice(id int, ts client.Timestamp) client.Change {
 
 // loadLedger loads so many rows, and closes the first period.
 func loadLedger(t testing.TB, url, name string, rows int) *ledger {
+	return loadLedgerOf(t, url, name, rows, 0)
+}
+
+// loadLedgerOf is told from which size the ledger counts as large.
+func loadLedgerOf(t testing.TB, url, name string, rows int, large int64) *ledger {
 	set, err := tables.Parse([]byte(`tables: {` + name + `: {pattern: "invoice/{id}", columns: {id: bigint, amount: "decimal(12,2)", rate: double from value.amount}}}`))
 	must(t, err)
 	l := &ledger{t: t, name: name}
-	l.d, err = postgres.New(postgres.Config{URL: url, Tables: set, Name: name, History: true, Period: time.Hour})
+	l.d, err = postgres.New(postgres.Config{URL: url, Tables: set, Name: name, History: true, Period: time.Hour, Large: large})
 	must(t, err)
 	needs, start := l.d.Needs(), client.LastBefore(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
-	l.w, _, err = l.d.Open(t.Context(), sink.Session{
-		Name: name, Partition: client.Partition{Of: 1}, Schema: needs.Schema,
-		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(uint32, sink.Progress) error { return nil },
-	})
-	must(t, err)
-	t.Cleanup(l.w.Close)
+	l.reconnect()
 	l.progress = sink.Progress{Version: sink.ProgressVersion, Schema: needs.Schema, Since: map[string]client.Timestamp{name: start}, Start: start, Checkpoint: start}
 	l.progress.Loading, l.progress.Loads = true, []sink.Load{{Tables: []string{name}}}
 	must(t, l.w.Commit(t.Context(), l.progress), l.w.(sink.Backfiller).Backfill(t.Context(), nil, nil))
@@ -83,6 +83,17 @@ func loadLedger(t testing.TB, url, name string, rows int) *ledger {
 	l.amend()
 	must(t, l.close())
 	return l
+}
+
+// reconnect opens a new writer, as a sink does whose progress a failed close has marked.
+func (l *ledger) reconnect() {
+	w, _, err := l.d.Open(l.t.Context(), sink.Session{
+		Name: l.name, Partition: client.Partition{Of: 1}, Schema: l.d.Needs().Schema,
+		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(uint32, sink.Progress) error { return nil },
+	})
+	must(l.t, err)
+	l.t.Cleanup(w.Close)
+	l.w = w
 }
 
 // amend changes some invoices in the next period, and commits its end. A negative id is a delete.
@@ -102,6 +113,11 @@ func (l *ledger) amend(ids ...int) {
 
 func (l *ledger) close() error {
 	return l.d.Follow(l.t.Context(), l, sink.Config{Name: l.name, Keys: client.Keys{Partition: client.Partition{Of: 1}}}, l.progress.Checkpoint)
+}
+
+// check does all the work that the sink would do in the background.
+func (l *ledger) check() error {
+	return l.d.Check(l.t.Context(), sink.Config{Name: l.name, Keys: client.Keys{Partition: client.Partition{Of: 1}}, Until: &l.progress.Checkpoint}, l.progress.Checkpoint, func(string) {})
 }
 
 func connect(t testing.TB, url string) *pgx.Conn {
@@ -239,6 +255,7 @@ var ledgerRows = flag.Int("rows", 3_000_000, "the size of BenchmarkClose's table
 func BenchmarkClose(b *testing.B) {
 	url := outside.StartPostgres(b).URL
 	l := loadLedger(b, url, "invoices", *ledgerRows)
+	must(b, l.check())
 	for round := range 6 {
 		var ids []int
 		for i := range 1000 {

@@ -22,6 +22,15 @@ type background struct {
 	log      *slog.Logger
 
 	skipped atomic.Pointer[error] // The last SkippedError.
+	logged  time.Time             // When showCheck last wrote a line.
+}
+
+// showCheck is told how far a Checker is.
+func (b *background) showCheck(progress string) {
+	if progress != "" && time.Since(b.logged) >= loadReportInterval {
+		b.log.Info(progress)
+		b.logged = time.Now()
+	}
 }
 
 // follow runs a task on the stored checkpoint, away from the writes, so that a

@@ -28,14 +28,6 @@ func (t *table) stateSumSQL() string {
 	return fmt.Sprintf(`SELECT coalesce(sum(%s), 0) FROM (%s) state`, b.untimedHash(ownName), t.stateAt(b.columns(), "$2"))
 }
 
-// sumAnswersAt is for a close, which has the sum of the state already.
-func (d *Destination) sumAnswersAt(ctx context.Context, tx pgx.Tx, t *table, from, until int64, stateSum string) error {
-	_, err := tx.Exec(ctx, fmt.Sprintf(`INSERT INTO %s VALUES ($1, %d, 0, $2, 0, (%s), $3::text::numeric)
-		ON CONFLICT (name, ts, partition, columns) DO UPDATE SET values_digest = excluded.values_digest, columns_digest = excluded.columns_digest`,
-		d.sql("{states}"), until, t.billSumSQL(fmt.Sprint(from), fmt.Sprint(until))), pgx.QueryExecModeDescribeExec, t.Name+answersSuffix, balanceOf(t).fingerprint(), stateSum)
-	return err
-}
-
 const boundsSQL = `ARRAY(SELECT from_ts FROM {closed} UNION SELECT until_ts FROM {closed} ORDER BY 1)`
 
 // sumAnswers gives each closed period its sums for these tables' columns, unless it has them. Their count is 1 if the rows were in doubt.

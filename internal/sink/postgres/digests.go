@@ -9,9 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
-	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // The stores' digest of a period covers its values, but a bill reads typed columns. So a close works those out from the values
@@ -85,16 +83,6 @@ func (t *table) columnDigestsSQL() string {
 		list(columns, func(c column) string {
 			return "coalesce(sum(" + hashOf([]column{t.key, tsColumn, c}, ownName) + "), 0)"
 		}), t.changes)
-}
-
-// checkTyped is for a close. It fails unless the typed columns of a period's changes are what their values give. The balance covers the previous ones.
-func (w *writer) checkTyped(ctx context.Context, t *table, from, until client.Timestamp) error {
-	return w.compareDerivedWhere(ctx, relation{t.changes, t, t.typed}, fmt.Sprintf("op = 'put' AND ts > %d AND ts <= %d", from, until), func(fault error) error {
-		if errors.As(fault, new(*tables.MisfitError)) { // An earlier release took it. The value itself has just been audited.
-			return nil
-		}
-		return sink.Fatal(fmt.Errorf("%s and the values do not add up: it %w; %w", t.changes, fault, errAltered))
-	})
 }
 
 // checkSumsBeforeEdit comes before a table's columns change, and so get new sums. Those must not vouch for what somebody has altered.

@@ -186,7 +186,7 @@ func (w *writer) checkContents(ctx context.Context, t *table) error {
 		err = w.checkBills(ctx, t, "replaced")
 	}
 	if err == nil && !w.d.balances() {
-		err = w.checkTally(ctx, t, replaced)
+		err = w.checkTallySoon(ctx, t, replaced)
 	}
 	if err == nil {
 		m.Files = files

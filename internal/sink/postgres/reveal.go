@@ -114,12 +114,18 @@ func await(ctx context.Context, warning string, gone func(context.Context) (bool
 			slog.Warn(warning + "; look for the oldest in pg_stat_activity, pg_stat_replication, pg_replication_slots and pg_prepared_xacts")
 			reported = time.Now()
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := sleep(ctx, pause); err != nil {
+			return err
 		}
 	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 // reveal gives all hidden columns their names.

@@ -222,8 +222,16 @@ func sortedByName(columns []column) []column {
 // replaced. That change is the one whose before_ts is at or below the timestamp,
 // so the query needs no sort, and reads only the history after that time.
 func (t *table) stateAt(columns []column, ts string) string {
-	return fmt.Sprintf(`SELECT %[1]s FROM %[2]s WHERE ts <= %[5]s UNION ALL SELECT %[3]s FROM %[4]s WHERE ts > %[5]s AND before_ts <= %[5]s`,
-		names(columns), t.rows, list(columns, func(c column) string { return quote(beforeName(c)) }), t.changes, ts)
+	return t.stateWhere(columns, ts, "")
+}
+
+// stateWhere is stateAt for the keys that match a condition, unless that is empty.
+func (t *table) stateWhere(columns []column, ts, keys string) string {
+	if keys != "" {
+		keys = " AND " + keys
+	}
+	return fmt.Sprintf(`SELECT %[1]s FROM %[2]s WHERE ts <= %[5]s%[6]s UNION ALL SELECT %[3]s FROM %[4]s WHERE ts > %[5]s AND before_ts <= %[5]s%[6]s`,
+		names(columns), t.rows, list(columns, func(c column) string { return quote(beforeName(c)) }), t.changes, ts, keys)
 }
 
 // hexMark begins a key that a text column cannot hold. The rest is hexadecimal,

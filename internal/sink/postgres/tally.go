@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -66,28 +68,90 @@ func (w *writer) moveTallies(results []*pgconn.Result) error {
 // A census is what a scan has found of a partition's rows.
 type census struct{ rows, tally, values, typed int64 }
 
+// censusPages are read by one statement.
+const censusPages = 8192
+
 // takeCensus is told the typed columns to sum, since the table may not have all of the file's yet.
+// To show its progress it reads the table in parts, and then needs a transaction that sees them as of one moment.
 func (w *writer) takeCensus(ctx context.Context, t *table, typed []column) (c census, err error) {
-	if w.session.Partition.Of == 1 { // The keys need not be sent.
-		err = w.conn.QueryRow(ctx, fmt.Sprintf(`SELECT count(*), coalesce(sum(tally), 0), coalesce(sum(of_value), 0), coalesce(sum(typed), 0) FROM (SELECT %s FROM %s) r`,
-			t.sharesSQL(typed), t.rows)).Scan(&c.rows, &c.tally, &c.values, &c.typed)
-		return c, err
+	var pages int64
+	if w.progress != nil {
+		err = w.conn.QueryRow(ctx, `SELECT max(pg_relation_size(id)) / current_setting('block_size')::int
+			FROM (SELECT $1::text::regclass UNION SELECT relid FROM pg_partition_tree($1::text::regclass)) r (id)`, t.rows.String()).Scan(&pages)
+	}
+	for page := int64(0); err == nil; page += censusPages {
+		shares := fmt.Sprintf(`SELECT key, %s FROM %s WHERE ctid >= '(%d,0)'`, t.sharesSQL(typed), t.rows, page)
+		if page+censusPages >= pages {
+			return c, w.addShares(ctx, t, shares, &c)
+		}
+		w.progress(checking(t, page, pages))
+		err = w.addShares(ctx, t, fmt.Sprintf(`%s AND ctid < '(%d,0)'`, shares, page+censusPages), &c)
+	}
+	return c, err
+}
+
+// addShares adds this partition's rows of a query to a census.
+func (w *writer) addShares(ctx context.Context, t *table, shares string, c *census) error {
+	whole := w.session.Partition.Of == 1
+	if whole { // The keys need not be sent.
+		shares = `SELECT count(*), '', coalesce(sum(tally), 0), coalesce(sum(of_value), 0), coalesce(sum(typed), 0) FROM (` + shares + `) r`
+	} else {
+		shares = `SELECT 1, * FROM (` + shares + `) r`
 	}
 	var key []byte
 	var share census
-	rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key, %s FROM %s`, t.sharesSQL(typed), t.rows))
-	_, err = pgx.ForEachRow(rows, []any{&key, &share.tally, &share.values, &share.typed}, func() error {
-		if w.session.Partition.Contains(t.decodeKey(key)) {
-			c = census{c.rows + 1, c.tally + share.tally, c.values + share.values, c.typed + share.typed}
+	rows, _ := w.conn.Query(ctx, shares, pgx.QueryExecModeDescribeExec)
+	_, err := pgx.ForEachRow(rows, []any{&share.rows, &key, &share.tally, &share.values, &share.typed}, func() error {
+		if whole || w.session.Partition.Contains(t.decodeKey(key)) {
+			*c = census{c.rows + share.rows, c.tally + share.tally, c.values + share.values, c.typed + share.typed}
 		}
 		return nil
 	})
-	return c, err
+	return err
 }
 
 // contradicts reports whether the rows are not those that the marks have a tally of, if they have one yet.
 func (c census) contradicts(m tableMarks) bool {
 	return m.Files != "" && (c.tally != m.Tally || m.HasValues && c.values != m.Values)
+}
+
+// checkTallySoon leaves checkTally to the background if the table is large, and nothing says that it has changed.
+func (w *writer) checkTallySoon(ctx context.Context, t *table, replaced bool) error {
+	m := w.marks[t.Position]
+	edited := m.TypedFor != 0 && m.TypedFor != balanceOf(t).fingerprint()
+	if !replaced && !edited && m.Files != "" && m.HasValues && !slices.Contains(w.mending, t.Name) {
+		if large, err := w.d.isLarge(ctx, w.conn, t); large || err != nil {
+			w.d.uncounted.Store(true)
+			return err
+		}
+	}
+	return w.checkTally(ctx, t, replaced)
+}
+
+// checkTalliesBehind compares a partition's rows with the marks that were committed with them, while the writer goes on.
+func (d *Destination) checkTalliesBehind(ctx context.Context, conn *pgx.Conn, partition client.Partition, show func(string)) error {
+	for _, t := range d.tables {
+		err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error {
+			partitions, err := d.beginLooking(ctx, conn, []*table{t})
+			if err = cmp.Or(err, d.takeLane(ctx, conn, t, partition.Index)); err != nil {
+				return err
+			}
+			w := &writer{d: d, conn: conn, session: sink.Session{Partition: partition}, marks: make([]tableMarks, len(d.tables)), progress: show}
+			for _, p := range partitions {
+				if p.Index == partition.Index {
+					w.stored, w.storedMarks, w.marks[t.Position] = p.Progress, p.Marks, p.Marks[t.Name]
+				}
+			}
+			if passed, err := w.hasPassed(ctx, t); !passed || err != nil { // The writer looks at a table that has been replaced.
+				return err
+			}
+			return w.checkTally(ctx, t, false)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkTally fails unless the table has its tally, or is about to be sent again. A load deletes no
@@ -119,7 +183,7 @@ func (w *writer) checkTally(ctx context.Context, t *table, replaced bool) error 
 		})
 	}
 	if err == nil {
-		m.Typed = c.typed
+		m.Typed, m.TypedFor = c.typed, balanceOf(t).fingerprint()
 	}
 	return err
 }
