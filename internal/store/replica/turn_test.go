@@ -66,6 +66,18 @@ func TestLargeTransactionsThatCommitTogetherHoldTheFeedOneAtATime(t *testing.T) 
 	}
 }
 
+func TestALargeTransactionWaitsForItsTurnThoughASplitHasLeftItsPrimaryWithFewLocks(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	first, second := c.client().lockMany("b"), c.client().lockMany("a")
+	c.split("a00100")
+	c.nodes[1].slowDown(time.Minute)
+	first.commit("b", c.now())
+	if second.tryCommit("a", c.now()).GetCommitTsExpired() == nil {
+		t.Fatal("it committed beside the first")
+	}
+}
+
 func TestWhoWaitsForALargeTransactionsTurn(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A transaction needs a turn if its primary's range has more of its locks than this.
+	// A transaction needs a turn if its primary's range has more of its locks than this, or had before a split.
 	turnKeys, turnBytes = 4 << 10, 4 << 20
 	// maxTurn ends the turn of a transaction whose other locks are in a range without a quorum.
 	maxTurn = 5 * time.Second
@@ -65,7 +65,9 @@ func (t *Turn) follow(start timestamp.TS, now time.Duration) {
 }
 
 // large counts the locks that have committed too.
-func (h *Holder) large() bool { return !h.size.Plus(h.committed).Within(Size{turnKeys, turnBytes}) }
+func (h *Holder) large() bool {
+	return h.wasLarge || !h.size.Plus(h.committed).Within(Size{turnKeys, turnBytes})
+}
 
 // AmidLargeCommit reports whether a large transaction is committing in the table, or has so lately that
 // the feed may not have passed it. A new leader would have to send all of it again.
