@@ -46,18 +46,14 @@ func TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn(t *testing.T) {
 	}
 }
 
-func TestEveryWayToBeginWaitsAtTheGateAndNoCommitDoes(t *testing.T) {
-	db, _ := startSite(t, cluster.Config{}).connect(t, kv.TwoPhase, nil)
-	open, err := db.TiKV().Begin()
+func TestBeginOfTiKVsClientWaitsAtTheGateAndNoCommitDoes(t *testing.T) {
+	db := startSite(t, cluster.Config{}).db
+	open, err := db.Begin()
 	succeed(t, err)
-	reopen, begun := db.ShutGate(), make(chan error, 2)
-	go func() {
-		_, err := db.Begin(t.Context())
-		begun <- err
-	}()
+	reopen, begun := kv.ShutGate(db), make(chan error, 1)
 	succeed(t, errors.Join(open.Set([]byte("k"), []byte("v")), open.Commit(t.Context())))
 	go func() {
-		_, err := db.TiKV().Begin()
+		_, err := db.Begin()
 		begun <- err
 	}()
 	select {
@@ -66,5 +62,5 @@ func TestEveryWayToBeginWaitsAtTheGateAndNoCommitDoes(t *testing.T) {
 	case <-time.After(300 * time.Millisecond):
 	}
 	reopen()
-	succeed(t, errors.Join(<-begun, <-begun))
+	succeed(t, <-begun)
 }

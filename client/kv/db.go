@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -10,18 +11,19 @@ import (
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/txnkv"
 
+	"github.com/rangefeed/rangefeed/internal/commitcall"
+	"github.com/rangefeed/rangefeed/internal/committer"
 	"github.com/rangefeed/rangefeed/internal/pdconn"
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 const (
 	// closeGrace is how long Close waits for two-phase commits to release their other keys.
 	closeGrace = 10 * time.Second
-	// restartedText is in a store's refusal of a transaction that was open while the whole cluster restarted.
-	restartedText = "has restarted or been restored since the transaction began"
-	// horizonText is in its refusal of one that began too long ago.
-	horizonText = "garbage-collection horizon"
+	// defaultLinger lets the parts of many callers share a message.
+	defaultLinger = time.Millisecond
 )
 
 // A Timestamp is the same as client.Timestamp.
@@ -41,15 +43,15 @@ const (
 // A DB runs transactions. It is safe for concurrent use.
 type DB struct {
 	stock  *txnkv.Client
-	conn   *pdconn.Conn
+	parts  *committer.Client
+	starts starts
 	advice *pdconn.Advice
-	gate   *gate
-	losers losers
+	// Reads have a window of their own, since their speed says nothing of the commits'.
+	commits, reads *window.Window
+	losers         losers
+	setbackTime    time.Duration
 	// tidying counts what two-phase commits still do in the background.
 	tidying sync.WaitGroup
-
-	mu     sync.Mutex
-	spares sequence.Spares
 }
 
 // Connect connects to a cluster. It waits for a control node until ctx ends. The caller closes the DB.
@@ -59,12 +61,37 @@ func Connect(ctx context.Context, cfg Config) (*DB, error) {
 			return nil, err
 		}
 	}
-	g := newGate()
-	stock, conn, err := open(ctx, cfg, g)
+	stock, conn, parts, err := open(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
-	return &DB{stock: stock, conn: conn, advice: conn.Advice(ctx, cfg.Commit), gate: g}, nil
+	db := &DB{stock: stock, starts: starts{conn: conn}, advice: conn.Advice(ctx, cfg.Commit), commits: window.New(), reads: window.New(), setbackTime: setbackTime}
+	parts.Linger, parts.Fallback = cmp.Or(cfg.Linger, defaultLinger), db.askOlderStore
+	db.parts = committer.New(parts)
+	return db, nil
+}
+
+// Warm learns where all ranges are, and connects to their stores. It is never needed, but spares the first calls that wait.
+func (db *DB) Warm(ctx context.Context) error { return db.parts.Warm(ctx) }
+
+// Stats describe a DB's work.
+type Stats struct {
+	// Window is how many transactions may be under way just now. Others wait unsent.
+	Window int
+	// Shed counts the times that a transaction has had to wait because the cluster was overloaded.
+	Shed uint64
+	// Messages counts those to and from stores that have carried sequenced commits.
+	Messages uint64
+	// Fault is set if the stores have ever given different outcomes for one transaction, which is a bug.
+	Fault error
+}
+
+// Stats returns the counts since Connect.
+func (db *DB) Stats() Stats {
+	sent := db.parts.Stats()
+	db.starts.mu.Lock()
+	defer db.starts.mu.Unlock()
+	return Stats{Window: db.commits.Places(), Shed: db.starts.shed, Messages: sent.Messages, Fault: sent.Fault}
 }
 
 // TiKV returns TiKV's client on the same connections, as Open does. Its transactions commit in two phases.
@@ -81,6 +108,7 @@ func (db *DB) Close() error {
 	case <-tidy:
 	case <-time.After(closeGrace): // The stores release them in the end.
 	}
+	db.parts.Close()
 	return db.stock.Close()
 }
 
@@ -105,10 +133,10 @@ func (db *DB) Write(ctx context.Context, writes ...Write) (Timestamp, error) {
 
 // Update calls do with a new transaction, and commits that unless do fails. After a conflict, or a restart of
 // the whole cluster, it begins again, until ctx ends. So do must have no effect outside the transaction.
-// It waits while the process has more calls than it can work on, and behind others that have lost a conflict on the same key.
+// It waits behind others that have lost a conflict on the same key. In an overload it waits before it calls do, and may fail with ErrOverloaded.
 func (db *DB) Update(ctx context.Context, do func(*Txn) error) (Timestamp, error) {
 	return db.retryConflicts(ctx, func(txn *Txn) (Timestamp, error) {
-		err := txn.begin(ctx)
+		err := txn.begin(db.starts.admitted(ctx, 2))
 		if err != nil {
 			return 0, err
 		}
@@ -124,16 +152,13 @@ func (db *DB) Update(ctx context.Context, do func(*Txn) error) (Timestamp, error
 
 // BatchGet returns the present values of those keys that have one, all as of one timestamp.
 func (db *DB) BatchGet(ctx context.Context, keys ...[]byte) (map[string][]byte, error) {
-	place, err := db.gate.enter(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer db.gate.leave(place)
-	ts, err := db.timestamps(ctx, 1)
-	if err != nil {
-		return nil, err
-	}
-	return db.batchGet(ctx, ts, keys)
+	return inWindow(ctx, db.reads.Enter, func(*window.Place) (map[string][]byte, error) {
+		ts, err := db.starts.any(ctx, 1)
+		if err != nil {
+			return nil, err
+		}
+		return db.batchGet(ctx, ts, keys)
+	})
 }
 
 // IsConflict reports whether a transaction has failed only because of another, or of a restart. It has written nothing, and may be run again.
@@ -141,27 +166,5 @@ func IsConflict(err error) bool {
 	if _, unknown := errors.AsType[*UnknownError](err); unknown || err == nil {
 		return false
 	}
-	return tikverr.IsErrWriteConflict(err) || strings.Contains(err.Error(), restartedText)
-}
-
-// timestamps returns the first of some consecutive timestamps.
-func (db *DB) timestamps(ctx context.Context, count int) (Timestamp, error) {
-	ctx, cancel := context.WithTimeout(ctx, oraclePatience)
-	defer cancel()
-	return db.conn.Consecutive(ctx, count)
-}
-
-// spareStart returns a timestamp that was taken beforehand, or zero if there is none, and orders another.
-func (db *DB) spareStart() Timestamp {
-	if db.conn.Demoted() { // The orders would pile up.
-		return 0
-	}
-	db.conn.Timestamps(1, func(ts Timestamp) {
-		db.mu.Lock()
-		defer db.mu.Unlock()
-		db.spares.Add(ts, time.Now())
-	})
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	return db.spares.Take(time.Now())
+	return tikverr.IsErrWriteConflict(err) || strings.Contains(err.Error(), commitcall.RestartedText)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -30,6 +31,9 @@ func (s site) connect(t *testing.T, how kv.Protocol, tamper func(*kvrpcpb.Prewri
 	db, err := kv.Connect(t.Context(), kv.Config{Control: s.ControlAddrs(), Commit: how})
 	succeed(t, err)
 	t.Cleanup(func() { db.Close() })
+	if tamper != nil {
+		db.SendPartsThroughTiKV()
+	}
 	secondPhases := new(atomic.Int64)
 	db.TiKV().SetTiKVClient(wire{db.TiKV().GetTiKVClient(), func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
 		if req.Type == tikvrpc.CmdCommit {
@@ -207,6 +211,7 @@ func TestASequencedCommitIsAppliedOnceWhateverBecomesOfItsParts(t *testing.T) {
 				n, _ := copies.LoadOrStore(string(part.PrimaryLock), new(atomic.Int64))
 				return tamper(int(n.(*atomic.Int64).Add(1)), part, send)
 			})
+			db.SetSetbackTime(time.Second)
 			_, err := increment(t.Context(), db, "a"+name, "b"+name, "z"+name)
 			succeed(t, err)
 			expectValues(t, db, map[string]string{"a" + name: "1", "b" + name: "1", "z" + name: "1"})
@@ -214,24 +219,58 @@ func TestASequencedCommitIsAppliedOnceWhateverBecomesOfItsParts(t *testing.T) {
 	}
 }
 
-func TestDropsLeadToTwoPhasesUnlessOtherWritersAreTheirCause(t *testing.T) {
+func TestSetbacksLeadToTwoPhasesOnlyIfTheyLastOrTheTransactionIsBulky(t *testing.T) {
 	s := startSite(t, cluster.Config{})
 	succeed(t, s.admin.Split(t.Context(), []byte("b")))
-	for _, contended := range []bool{false, true} {
-		var drops atomic.Int64
+	bulky := strings.Repeat("v", sequence.MaxBytes*2/3)
+	for name, c := range map[string]struct {
+		value     string
+		lasting   bool
+		reasons   []string
+		twoPhases bool
+	}{
+		"drops":            {"1", false, []string{sequence.Dropped}, false},
+		"no session":       {"1", false, []string{sequence.Unavailable}, false},
+		"lasting drops":    {"1", true, []string{sequence.Dropped}, true},
+		"bulky":            {bulky, false, []string{sequence.Dropped}, true},
+		"lasting conflict": {bulky, true, []string{sequence.Dropped, sequence.Contended}, false},
+	} {
+		var parts atomic.Int64
 		db, secondPhases := s.connect(t, kv.Sequenced, func(part *kvrpcpb.PrewriteRequest, _ sending) (*tikvrpc.Response, error) {
-			reply := &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: sequence.Dropped}}}
-			if drops.Add(1) > 14 {
+			reply := &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: c.reasons[0]}}}
+			if parts.Add(1) > 14 {
 				reply = &kvrpcpb.PrewriteResponse{OnePcCommitTs: part.StartVersion + 1}
-			} else if contended && part.PrimaryLock[0] == 'a' {
-				reply.Errors = append(reply.Errors, &kvrpcpb.KeyError{Retryable: sequence.Contended})
+			} else if len(c.reasons) > 1 && part.PrimaryLock[0] == 'a' {
+				reply.Errors = append(reply.Errors, &kvrpcpb.KeyError{Retryable: c.reasons[1]})
 			}
 			return &tikvrpc.Response{Resp: reply}, nil
 		})
-		_, err := db.Write(t.Context(), puts("1", "a", "z")...)
-		if succeed(t, err); contended != (secondPhases.Load() == 0) {
-			t.Errorf("contended is %t, and %d parts were followed by %d two-phase commit requests", contended, drops.Load(), secondPhases.Load())
+		if db.SetSetbackTime(time.Hour); c.lasting {
+			db.SetSetbackTime(0)
 		}
+		_, err := db.Write(t.Context(), puts(c.value, "a", "z")...)
+		if succeed(t, err); c.twoPhases != (secondPhases.Load() > 0) {
+			t.Errorf("%s: %d parts were followed by %d two-phase commit requests", name, parts.Load(), secondPhases.Load())
+		}
+	}
+}
+
+func TestATransactionThatFitsInItsPartsCommitsInOneCall(t *testing.T) {
+	db, secondPhases := startSite(t, cluster.Config{}).connect(t, kv.Sequenced, nil)
+	for _, size := range []struct{ rows, bytes int }{{1024, 200}, {3000, 1000}, {20000, 10}} {
+		want := map[string]string{}
+		for i := range size.rows {
+			want[fmt.Sprintf("%d/%05d", size.rows, i)] = strings.Repeat("v", size.bytes)
+		}
+		await(t, func() error { // On a crowded machine its parts may not arrive together.
+			secondPhases.Store(0)
+			_, err := db.Write(t.Context(), puts(strings.Repeat("v", size.bytes), slices.Collect(maps.Keys(want))...)...)
+			if succeed(t, err); secondPhases.Load() > 0 {
+				return fmt.Errorf("%+v took two phases", size)
+			}
+			return nil
+		})
+		expectValues(t, db, want)
 	}
 }
 
@@ -240,6 +279,7 @@ func TestAnUnknownOutcomeCanBeResolvedLater(t *testing.T) {
 	for _, how := range []kv.Protocol{kv.Sequenced, kv.TwoPhase} {
 		for _, arrives := range []bool{true, false} {
 			db, _ := s.connect(t, how, nil)
+			db.SendPartsThroughTiKV()
 			_, err := db.Write(t.Context(), puts("", "key")...)
 			succeed(t, err)
 			ctx, giveUp := context.WithCancel(t.Context())

@@ -24,7 +24,8 @@ const (
 	runnablePerCore = 8
 )
 
-// A gate keeps calls from beginning faster than the process can work on them. Once thousands share its cores, each takes
+// A gate keeps the transactions of TiKV's client from beginning faster than the process can work on them. Nothing tells
+// when those end, so they cannot have a window as a DB's do. Once thousands share its cores, each takes
 // so long that it loses a conflict, or has a store taken for dead, and all begin again. Calls that merely wait for the
 // cluster hold up no others. See journal/bugs/a-go-writer-never-recovered-from-a-burst.md.
 type gate struct {
@@ -60,14 +61,7 @@ func gateOf(places int, busy func() bool) *gate {
 }
 
 // enter waits for a place. Unless it fails, the caller must leave.
-func (g *gate) enter(ctx context.Context) (ticket, error) { return g.enterAt(ctx, g.waiting.PushBack) }
-
-// reenter is enter for another try of a call. That has had its wait, and others may be waiting for its turn at a key to end.
-func (g *gate) reenter(ctx context.Context) (ticket, error) {
-	return g.enterAt(ctx, g.waiting.PushFront)
-}
-
-func (g *gate) enterAt(ctx context.Context, join func(any) *list.Element) (ticket, error) {
+func (g *gate) enter(ctx context.Context) (ticket, error) {
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
@@ -77,7 +71,7 @@ func (g *gate) enterAt(ctx context.Context, join func(any) *list.Element) (ticke
 		return g.admit(), nil
 	}
 	admitted := make(chan ticket, 1)
-	place := join(admitted)
+	place := g.waiting.PushBack(admitted)
 	if !g.pacing {
 		g.pacing = true
 		go g.pace()

@@ -132,17 +132,3 @@ func TestAProcessThatIsBusyWithItsOwnCallsLetsInNoMoreThanItEnds(t *testing.T) {
 		}
 	})
 }
-
-func TestAnotherTryGoesAheadOfNewCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := gateOf(1, func() bool { return true })
-		for range 100 {
-			go func() { _, _ = g.enter(t.Context()) }()
-		}
-		synctest.Wait()
-		if place, err := g.reenter(t.Context()); place != 2 {
-			t.Errorf("it was let in as number %d: %v", place, err)
-		}
-		time.Sleep(time.Minute)
-	})
-}

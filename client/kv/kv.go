@@ -14,10 +14,16 @@
 //		return txn.Set([]byte("load/17"), []byte("booked"))
 //	})
 //
+// # Overloads
+//
+// A DB keeps only as many calls under way as end within about half a second of the best time that it has seen. Others wait
+// unsent, and a burst is served in order. If calls go on coming faster than they can end, the newest go first, and those that have
+// waited for a quarter of the time to their deadline, or for ten seconds, fail with [ErrOverloaded]. They have written nothing.
+//
 // # TiKV's client
 //
-// [Open] returns TiKV's own Go client, which always commits in two phases. A DB is built on
-// it, so what follows about failures and global variables holds for both.
+// [Open] returns TiKV's own Go client, which always commits in two phases. A DB uses it for those commits
+// and for some reads, so what follows about failures and global variables holds for both.
 //
 // The client is unmodified, and txnkv.NewClient works as well. What Open adds
 // is speed in failures: with its defaults the client needs 14 to 31 seconds to
@@ -57,6 +63,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/pingcap/log"
 	"github.com/tikv/client-go/v2/config"
@@ -65,6 +72,7 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 	"go.uber.org/zap"
 
+	"github.com/rangefeed/rangefeed/internal/committer"
 	"github.com/rangefeed/rangefeed/internal/pdconn"
 )
 
@@ -76,41 +84,45 @@ type Config struct {
 	CA, Cert, Key string
 	// Commit, if set, is the protocol that a DB uses in place of the one that the cluster asks for. Open ignores it.
 	Commit Protocol
+	// Linger is the least time between two messages of a DB to a store that has yet to answer. The default is 1 ms.
+	Linger time.Duration
 }
 
 // Open connects TiKV's client to a cluster. It waits for a control node until ctx ends.
 // The caller closes the client.
 func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
-	db, _, err := open(ctx, cfg, newGate())
+	db, _, _, err := open(ctx, cfg)
 	return db, err
 }
 
-func open(ctx context.Context, cfg Config, g *gate) (*txnkv.Client, *pdconn.Conn, error) {
+// open also returns what the commit call needs, to be made as the same writer.
+func open(ctx context.Context, cfg Config) (_ *txnkv.Client, _ *pdconn.Conn, parts committer.Config, _ error) {
+	g := newGate()
 	tuneClient()
 	security := config.NewSecurity(cfg.CA, cfg.Cert, cfg.Key, nil)
 	tlsConfig, err := security.ToTLSConfig()
 	if err != nil {
-		return nil, nil, fmt.Errorf("load certificates: %w", err)
+		return nil, nil, parts, fmt.Errorf("load certificates: %w", err)
 	}
 	source, err := ownerSource(tlsConfig)
 	if err != nil {
-		return nil, nil, fmt.Errorf("load certificates: %w", err)
+		return nil, nil, parts, fmt.Errorf("load certificates: %w", err)
 	}
 	release, err := healthChecks.claim(security)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, parts, err
 	}
 	dialling := currentFiles(security, tlsConfig)
 	conn, err := pdconn.Open(ctx, cfg.Control, nil, dialling)
 	if err != nil {
 		release()
-		return nil, nil, err
+		return nil, nil, parts, err
 	}
 	control, err := newControl(conn, cfg, dialling, g, release)
 	if err != nil {
 		conn.Close()
 		release()
-		return nil, nil, fmt.Errorf("connect to control: %w", err)
+		return nil, nil, parts, fmt.Errorf("connect to control: %w", err)
 	}
 	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
 	stores := newStores(dialDirectly(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec()))), dialling)
@@ -118,10 +130,13 @@ func open(ctx context.Context, cfg Config, g *gate) (*txnkv.Client, *pdconn.Conn
 	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon{tikv.NewMockSafePointKV(), conn}, stores)
 	if err != nil {
 		control.Close()
-		return nil, nil, errors.Join(fmt.Errorf("reach the oracle: %w", err), stores.Close())
+		return nil, nil, parts, errors.Join(fmt.Errorf("reach the oracle: %w", err), stores.Close())
 	}
 	stores.db.Store(store)
-	return &txnkv.Client{KVStore: store}, conn, nil
+	if parts = (committer.Config{Control: conn, OwnerTag: stores.owner, OwnerSource: source}); tlsConfig != nil {
+		parts.TLS = security.ToTLSConfig
+	}
+	return &txnkv.Client{KVStore: store}, conn, parts, nil
 }
 
 // Elections here take well under a second, so no backoff may sleep for long.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 func TestLosersWaitOnlyWhileTheyStillWantTheKey(t *testing.T) {
@@ -27,7 +28,7 @@ func TestLosersWaitOnlyWhileTheyStillWantTheKey(t *testing.T) {
 		{bidders, 10 * time.Millisecond, time.Hour, 5 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			db, key, began := &DB{gate: gateOf(bidders, func() bool { return false })}, []byte("seats"), time.Now()
+			db, key, began := &DB{commits: window.New()}, []byte("seats"), time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), c.deadline)
 			defer cancel()
 			var taken, tries atomic.Int64

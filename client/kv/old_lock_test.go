@@ -36,6 +36,7 @@ func TestACallGoesOnPastALockWhoseOutcomeIsForgotten(t *testing.T) {
 	}
 	for _, how := range []kv.Protocol{kv.Sequenced, kv.TwoPhase} {
 		db, _ := s.connect(t, how, nil)
+		db.SendPartsThroughTiKV()
 		var told atomic.Bool
 		db.TiKV().SetTiKVClient(wire{db.TiKV().GetTiKVClient(), func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
 			if reply := replies[req.Type]; reply != nil && !told.Swap(true) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 
+	"github.com/rangefeed/rangefeed/internal/commitcall"
 	"github.com/rangefeed/rangefeed/internal/sequence"
 )
 
@@ -145,7 +146,7 @@ func firstCommit(courier *courier, key []byte, start uint64, known Timestamp) (T
 	}
 	refusals := reply.(*kvrpcpb.PrewriteResponse).Errors
 	switch {
-	case len(refusals) == 0 || strings.Contains(refusals[0].Retryable, restartedText): // A store looks for conflicts first.
+	case len(refusals) == 0 || strings.Contains(refusals[0].Retryable, commitcall.RestartedText): // A store looks for conflicts first.
 		return 0, nil
 	case refusals[0].Conflict.GetConflictCommitTs() != 0:
 		if Timestamp(refusals[0].Conflict.ConflictTs+1) == known {

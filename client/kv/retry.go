@@ -10,6 +10,7 @@ import (
 	tikverr "github.com/tikv/client-go/v2/error"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 const firstRetryPause, maxRetryPause = 2 * time.Millisecond, 200 * time.Millisecond
@@ -45,17 +46,18 @@ func (db *DB) inTurn(ctx context.Context, last try, attempt func(*Txn) (Timestam
 		defer db.losers.end(ctx, turn, txn)
 		txn.hasTurn = come
 	}
-	enter := db.gate.enter
-	if last.err != nil {
-		enter = db.gate.reenter
+	enter := db.commits.Enter
+	if last.err != nil { // It has had its wait, and others may be waiting for its turn at a key to end.
+		enter = db.commits.Continue
 	}
-	place, err := enter(ctx)
-	if err != nil {
+	var began time.Time
+	ts, err := inWindow(ctx, enter, func(place *window.Place) (Timestamp, error) {
+		txn.place, began = place, time.Now()
+		return attempt(txn)
+	})
+	if began.IsZero() && ctx.Err() != nil {
 		return try{err: gaveUp(ctx, last.err)}
 	}
-	defer db.gate.leave(place)
-	began := time.Now()
-	ts, err := attempt(txn)
 	if inLine && !txn.hasTurn {
 		return try{ts, err, 0}
 	}

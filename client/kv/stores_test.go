@@ -103,7 +103,7 @@ func TestAnAsynchronousGetGivesUpOnASilentStore(t *testing.T) {
 	})
 }
 
-func TestManyTransactionsThatAreShedComeAgainSeldom(t *testing.T) {
+func TestTransactionsThatAreShedAreNotSentAndComeAgainSeldom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const open, settling, seconds, mostEachSecond = 6000, 5 * time.Second, 10, 2000
 		store := &slowStore{takes: map[tikvrpc.CmdType]time.Duration{tikvrpc.CmdPrewrite: 500 * time.Millisecond, tikvrpc.CmdBatchRollback: time.Hour}}
@@ -127,13 +127,15 @@ func TestManyTransactionsThatAreShedComeAgainSeldom(t *testing.T) {
 			})
 		}
 		time.Sleep(settling)
-		before := store.prewrites.Load()
+		before := starts.Load()
 		time.Sleep(seconds * time.Second)
-		if rate := (store.prewrites.Load() - before) / seconds; rate > mostEachSecond || rate < mostEachSecond/2 {
+		if rate := (starts.Load() - before) / seconds; rate > mostEachSecond || rate < mostEachSecond/2 {
 			t.Errorf("of %d open transactions, %d came again each second", open, rate)
 		}
 		cancel()
-		writers.Wait()
+		if writers.Wait(); store.prewrites.Load() > 0 {
+			t.Errorf("%d prewrites that were shed reached the store", store.prewrites.Load())
+		}
 
 		began := time.Now()
 		if try(t.Context()); time.Since(began) != leastHold {

@@ -9,6 +9,8 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
+
+	"github.com/rangefeed/rangefeed/internal/committer"
 )
 
 // placeholder stands for an empty value in the stock client, which refuses those.
@@ -48,8 +50,11 @@ func (t *Txn) replacePlaceholders(next interceptor.RPCInterceptorFunc) intercept
 }
 
 func (t *Txn) commitInTwoPhases(ctx context.Context) (Timestamp, error) {
+	if trace := committer.TraceOf(ctx); trace != nil && trace.Spoil {
+		return 0, committer.ErrNotSpoiled
+	}
 	if t.stock == nil {
-		if err := t.begin(ctx); err != nil {
+		if err := t.begin(t.db.starts.admitted(ctx, 1)); err != nil {
 			return 0, err
 		}
 	}
@@ -59,15 +64,15 @@ func (t *Txn) commitInTwoPhases(ctx context.Context) (Timestamp, error) {
 	t.stock.SetRPCInterceptor(interceptor.NewRPCInterceptor("empty values", t.replacePlaceholders))
 	t.stock.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { t.db.tidying.Add(1) }, Post: t.db.tidying.Done})
 	err := t.stock.Commit(ctx)
-	committer := transaction.TxnProbe{KVTxn: t.stock}.GetCommitter()
+	sent := transaction.TxnProbe{KVTxn: t.stock}.GetCommitter()
 	switch {
 	case err == nil:
-		return Timestamp(committer.GetCommitTS()), nil
-	case committer.IsNil() || committer.GetCommitTS() == 0 || !tikverr.IsErrorUndetermined(err) && ctx.Err() == nil:
+		return Timestamp(sent.GetCommitTS()), nil
+	case sent.IsNil() || sent.GetCommitTS() == 0 || !tikverr.IsErrorUndetermined(err) && ctx.Err() == nil:
 		return 0, err
 	}
 	return 0, &UnknownError{err, func(ctx context.Context) (Timestamp, error) {
-		return t.db.endPrimary(ctx, t.Start(), committer.GetPrimaryKey())
+		return t.db.endPrimary(ctx, t.Start(), sent.GetPrimaryKey())
 	}}
 }
 

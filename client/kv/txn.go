@@ -16,7 +16,9 @@ import (
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/committer"
 	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 var (
@@ -28,6 +30,8 @@ var (
 // those only in Commit, so one that is abandoned needs no rollback. It is not safe for concurrent use.
 type Txn struct {
 	db *DB
+	// place is nil for a transaction of DB.Begin, until it is sent.
+	place *window.Place
 	// stock is nil for a transaction of DB.Write, unless that commits in two phases.
 	stock     *transaction.KVTxn
 	mutations map[string]*kvrpcpb.Mutation
@@ -51,24 +55,23 @@ type Txn struct {
 	failure   error
 }
 
-// Begin starts a transaction, once the process has time for another. DB.Update also commits it, and retries conflicts.
+// Begin starts a transaction. In an overload it waits, and may fail with ErrOverloaded. DB.Update also commits it, and retries conflicts.
 func (db *DB) Begin(ctx context.Context) (*Txn, error) {
-	// Nothing says when a transaction is abandoned, so it has a place only for this step. In a busy process that is as slow as any other.
-	place, err := db.gate.enter(ctx)
+	// Nothing says when a transaction is abandoned, so it has a place only for this step, and another for its commit.
+	place, err := db.commits.Enter(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer db.gate.leave(place)
+	defer place.Leave(window.Unmeasured)
 	t := &Txn{db: db}
-	if err := t.begin(ctx); err != nil {
+	if err := t.begin(db.starts.any(ctx, 2)); err != nil { // It may only read, and so does not wait if it is shed.
 		return nil, err
 	}
 	return t, nil
 }
 
-// begin takes two timestamps. The second names a sequenced commit, which leaves the first for a two-phase one if that fails.
-func (t *Txn) begin(ctx context.Context) error {
-	start, err := t.db.timestamps(ctx, 2)
+// begin takes the first of two timestamps. The second names a sequenced commit, which leaves the first for a two-phase one if that fails.
+func (t *Txn) begin(start Timestamp, err error) error {
 	if err == nil {
 		t.stock, err = t.db.stock.Begin(tikv.WithStartTS(uint64(start)))
 	}
@@ -253,18 +256,28 @@ func (t *Txn) send(ctx context.Context) (Timestamp, error) {
 	if err := cmp.Or(t.refuseUnanswered(), t.refuseRepeat()); err != nil {
 		return 0, err
 	}
-	if t.db.advice.Sequenced() {
-		call := oneCall{db: t.db, read: sequence.Blind, blind: t.blind, hasRead: t.hasRead}
-		call.mutations = slices.SortedFunc(maps.Values(t.mutations), func(a, b *kvrpcpb.Mutation) int { return bytes.Compare(a.Key, b.Key) })
-		var start Timestamp
-		if t.stock != nil {
-			call.read, start = uint64(t.Start()), t.Start()+1
-		} else {
-			start = t.db.spareStart()
-		}
-		if ts, err := call.commit(ctx, start); !errors.Is(err, errNeedsTwoPhases) {
-			return ts, err
-		}
+	if t.place != nil {
+		return t.sendInPlace(ctx, t.place)
+	}
+	return inWindow(ctx, t.db.commits.Continue, func(place *window.Place) (Timestamp, error) { return t.sendInPlace(ctx, place) })
+}
+
+func (t *Txn) sendInPlace(ctx context.Context, place *window.Place) (Timestamp, error) {
+	if !t.db.advice.Sequenced() {
+		return t.commitInTwoPhases(ctx)
+	}
+	call := oneCall{db: t.db, place: place, hasRead: t.hasRead, spare: t.stock == nil, trace: committer.TraceOf(ctx)}
+	if call.Read, call.Blind = sequence.Blind, t.blind; t.stock != nil {
+		call.Read, call.Start = uint64(t.Start()), t.Start()+1
+	}
+	if call.trace != nil {
+		call.Spoil = call.trace.Spoil
+		asInserts(t.mutations, call.trace.Inserts)
+	}
+	call.Mutations = slices.AppendSeq(make([]*kvrpcpb.Mutation, 0, len(t.mutations)), maps.Values(t.mutations))
+	slices.SortFunc(call.Mutations, func(a, b *kvrpcpb.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	if ts, err := call.commit(ctx); !errors.Is(err, errNeedsTwoPhases) {
+		return ts, err
 	}
 	return t.commitInTwoPhases(ctx)
 }

@@ -16,12 +16,14 @@ const (
 
 // A transaction that exceeds one of these limits commits in two phases.
 const (
-	// MaxParts is the most ranges that it may write to.
+	// MaxParts is the most parts that it may have.
 	MaxParts = 64
 	// MaxWrites is the most mutations that a part may have.
 	MaxWrites = 512
 	// MaxBytes bounds a part's keys and values, with its anchor once for each key, and the list of anchors.
 	MaxBytes = 128 << 10
+	// cutBytes is where a part is cut. It leaves room for the list of anchors.
+	cutBytes = MaxBytes - 8<<10
 )
 
 // A store refuses a part with one of these texts as the key error's "retryable".
@@ -48,17 +50,19 @@ func Request(start timestamp.TS, read uint64, anchors [][]byte, anchor []byte, m
 }
 
 // Divide cuts mutations, which are in key order, into parts. It calls beginsRange for each key in turn, which
-// reports whether that is in another range than the one before. It returns nil if the transaction exceeds a limit.
+// reports whether that is in another range than the one before. A range gets several parts if one cannot hold its share.
+// It returns nil if the transaction exceeds a limit even so.
 func Divide(mutations []*kvrpcpb.Mutation, beginsRange func(key []byte) bool) (parts [][]*kvrpcpb.Mutation, anchors [][]byte) {
 	var first, size, largest, list int
 	for i, m := range mutations {
-		if beginsRange(m.Key) || i == 0 {
+		full := i-first == MaxWrites || size+len(m.Key)+len(m.Value)+len(mutations[first].Key) > cutBytes
+		if beginsRange(m.Key) || i == 0 || full {
 			parts, anchors = append(parts, nil), append(anchors, m.Key)
 			first, size, list = i, 0, list+len(m.Key)
 		}
 		parts[len(parts)-1] = mutations[first : i+1]
 		size += len(m.Key) + len(m.Value) + len(mutations[first].Key)
-		if largest = max(largest, size); len(parts) > MaxParts || i-first >= MaxWrites || largest+list > MaxBytes {
+		if largest = max(largest, size); len(parts) > MaxParts || largest+list > MaxBytes {
 			return nil, nil
 		}
 	}

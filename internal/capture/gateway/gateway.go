@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 const (
@@ -27,6 +28,10 @@ const (
 	// Requests wait while the bodies of those under way in their room come to maxOpenBytes. Each counts
 	// as at least minRequestBytes, since it may also read large values.
 	maxOpenBytes, minRequestBytes = 32 << 20, 128 << 10
+	// One that reads no values counts as at least minBlindBytes once it is parsed.
+	minBlindBytes = 8 << 10
+	// In an overload a request waits for so long before it is refused. Its caller's deadline is not known.
+	overloadPatience = 500 * time.Millisecond
 	// callTimeout outlasts any failover.
 	callTimeout = 15 * time.Second
 )
@@ -42,6 +47,8 @@ type Gateway struct {
 	// Requests for ranges that seem to have no leader begin in trialRoom. Those that had begun before move to strandedRoom.
 	trialRoom, strandedRoom *semaphore.Weighted
 	leaderless              Leaderless
+
+	commits, reads *window.Window
 
 	connecting *semaphore.Weighted // Guards db.
 	db         *kv.DB
@@ -61,7 +68,7 @@ func New(n *node.Node, control []string, cluster func() uint64, history *backfil
 
 func newGateway(control []string, cluster func() uint64) *Gateway {
 	return &Gateway{
-		cfg: kv.Config{Control: control}, cluster: cluster, connecting: semaphore.NewWeighted(1),
+		cfg: kv.Config{Control: control}, cluster: cluster, connecting: semaphore.NewWeighted(1), commits: window.New(), reads: window.New(),
 		smallRoom: semaphore.NewWeighted(maxOpenBytes), largeRoom: semaphore.NewWeighted(maxOpenBytes), aheadRoom: semaphore.NewWeighted(maxOpenBytes),
 		trialRoom: semaphore.NewWeighted(maxOpenBytes), strandedRoom: semaphore.NewWeighted(2 * maxOpenBytes),
 	}
@@ -129,14 +136,11 @@ func (g *Gateway) getKV(w http.ResponseWriter, r *http.Request, at *place) error
 	if err := p.Err(); err != nil {
 		return err
 	}
-	if err := at.settle(r.Context(), key); err != nil {
+	var values map[string][]byte
+	err := at.inTurn(r.Context(), g.reads, at.size, [][]byte{key}, func(ctx context.Context, db *kv.DB) (err error) {
+		values, err = db.BatchGet(ctx, key)
 		return err
-	}
-	db, err := g.connect(r.Context())
-	if err != nil {
-		return err
-	}
-	values, err := db.BatchGet(r.Context(), key)
+	})
 	if err != nil {
 		return refusal(err)
 	}
@@ -154,14 +158,15 @@ func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request, at *place) err
 	if err != nil {
 		return err
 	}
-	if err := at.settle(r.Context(), t.keys()...); err != nil {
-		return err
+	size := at.size
+	if len(t.conditions) == 0 && r.ContentLength >= 0 {
+		size = min(size, max(r.ContentLength, minBlindBytes))
 	}
-	db, err := g.connect(r.Context())
-	if err != nil {
+	var ts kv.Timestamp
+	err = at.inTurn(r.Context(), g.commits, size, t.keys(), func(ctx context.Context, db *kv.DB) (err error) {
+		ts, err = t.run(ctx, db, g.history)
 		return err
-	}
-	ts, err := t.run(r.Context(), db, g.history)
+	})
 	if _, unknown := errors.AsType[*kv.UnknownError](err); unknown {
 		if t.marker != nil {
 			return httpapi.Unavailable("%v; send it again with the same id", err)
@@ -175,10 +180,15 @@ func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request, at *place) err
 	return nil
 }
 
+var errOverloaded = httpapi.Unavailable("the cluster or this node is overloaded, so nothing was written; try again later")
+
 // refusal turns an error after which nothing has been written into an answer.
 func refusal(err error) error {
 	if _, ours := errors.AsType[*httpapi.Error](err); ours {
 		return err
+	}
+	if errors.Is(err, kv.ErrOverloaded) {
+		return errOverloaded
 	}
 	// TiKV's client has no type for an abort. One for the horizon is no fault of the request, whose next try gets a new timestamp.
 	if _, why, final := strings.Cut(err.Error(), "tikv aborts txn: "); final && !strings.Contains(why, "garbage-collection horizon") {

@@ -7,7 +7,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 // Requests for a range without a leader stand aside, or they would fill the rooms that others need. What the node
@@ -59,6 +61,43 @@ func (p *place) exchangeLocked(acquired *semaphore.Weighted) {
 		p.room.Release(p.size)
 	}
 	p.room = acquired
+}
+
+// inTurn runs a request that has been parsed, once the window lets it begin. From then on it counts as size.
+// It waits in no room if it can, since a room serves the oldest first, and so would begin each request just as its caller gives up.
+func (p *place) inTurn(ctx context.Context, w *window.Window, size int64, keys [][]byte, run func(context.Context, *kv.DB) error) (err error) {
+	usual := p.room
+	if p.paidAhead {
+		p.leave()
+		p.size = size
+	}
+	ctx = window.WithPatience(ctx, overloadPatience)
+	turn, err := w.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		ending := window.Unmeasured
+		if err == nil {
+			ending = window.Succeeded
+		} else if kv.IsOverload(err) || ctx.Err() != nil {
+			ending = window.Overloaded
+		}
+		turn.Leave(ending)
+	}()
+	if p.room == nil {
+		if err := p.enter(ctx, usual); err != nil {
+			return err
+		}
+	}
+	if err := p.settle(ctx, keys...); err != nil {
+		return err
+	}
+	db, err := p.g.connect(ctx)
+	if err != nil {
+		return err
+	}
+	return run(turn.Within(ctx), db)
 }
 
 // settle returns once the request is in the right room for its keys. Call it once, before anything is sent to the stores.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
@@ -19,11 +20,11 @@ import (
 
 const (
 	// These bound a generator's memory. With so much open it sheds new transactions,
-	// and counts them. It is room for all that one generator offers in twelve seconds, which
-	// is longer than a transaction tries for its locks in an overload.
+	// and counts them. It is room for all that one generator offers in three seconds, which
+	// is longer than client/kv lets a transaction wait in an overload.
 	maxOpenWrites = 2_000_000
-	maxOpenTxns   = 360_000
-	// The stock client has several goroutines for each transaction.
+	maxOpenTxns   = 100_000
+	// The stock client has several goroutines for each transaction, and client/kv one.
 	maxOpenStockTxns = 50_000
 
 	submitInterval = time.Millisecond // What is due is submitted at most this often.
@@ -36,9 +37,9 @@ const (
 
 // Writing says how a generator talks to the cluster.
 type Writing struct {
-	// Stock is TiKV's Go client with its default settings, in place of the lean one.
+	// Stock is TiKV's Go client with its default settings, in place of client/kv.
 	Stock bool
-	// Commit, if set, is the lean client's protocol, in place of the one that the cluster asks for.
+	// Commit, if set, is client/kv's protocol, in place of the one that the cluster asks for.
 	Commit sequence.Protocol
 	// Linger and BusyPause are those of package lean.
 	Linger, BusyPause time.Duration
@@ -84,13 +85,13 @@ func (s *Session) newWriter(ctx context.Context, generator int, how Writing) (*w
 }
 
 func (t Target) openLean(ctx context.Context, how Writing) (*lean.Client, error) {
-	cfg := lean.Config{Control: t.Control, Linger: how.Linger, Patience: retryPatience, Commit: how.Commit}
+	cfg := lean.Config{Config: kv.Config{Control: t.Control, Linger: how.Linger, Commit: how.Commit}, Patience: retryPatience}
 	dir, err := certs.Open(t.Certs)
 	if err != nil {
 		return nil, err
 	}
 	if dir != nil {
-		cfg.TLS = dir.ClientConfig()
+		cfg.CA, cfg.Cert, cfg.Key = dir.Files()
 	}
 	return lean.Open(ctx, cfg)
 }

@@ -46,7 +46,7 @@ func (st *stage) dieOnHotKeys(ctx context.Context) error {
 			for rank := range uint64(workload.HotLoads) {
 				st.note(factDeadClients+" begun", 1)
 				m.submit(&lean.Txn{
-					Writes: append(m.beside(randomKey(workload.Bids)), lean.Write{Key: workload.LoadOfRank(rank)}),
+					Writes: append(m.beside(randomKey(workload.Bids)), lean.Write{Key: workload.LoadOfRank(rank), Delete: true}),
 					Intent: lean.AbandonLocks, TTL: deadClientTTL, Deadline: end,
 					Locked: func(timestamp.TS) { st.note(factDeadClients+" left a lock on a hot key", 1) },
 				})

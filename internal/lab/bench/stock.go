@@ -8,15 +8,12 @@ import (
 
 	"github.com/pingcap/log"
 	"github.com/tikv/client-go/v2/config"
-	"github.com/tikv/client-go/v2/kv"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv"
-	"github.com/tikv/client-go/v2/txnkv/transaction"
 	"go.uber.org/zap"
 
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/sleep"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const loadRangesBackoffMillis = 2000
@@ -27,7 +24,7 @@ var silenceStockClient = sync.OnceFunc(func() {
 })
 
 // openStockClient opens TiKV's Go client as any application would. It does not go
-// through client/kv, which shortens the back-offs of the whole process.
+// through client/kv. That shortens the back-offs of the whole process, once a scenario uses it too.
 func (s *Session) openStockClient() (*txnkv.Client, error) {
 	if s.certs != nil {
 		ca, cert, key := s.certs.Files()
@@ -105,9 +102,9 @@ func (d *stock) run(t *lean.Txn) (r lean.Result, known bool) {
 		defer cancel()
 	}
 	for began := time.Now(); ; r.Retries++ {
-		a, err := TryStock(ctx, d.db, t)
+		a, err := lean.TryStock(ctx, d.db, t)
 		if r.CommitTS = a.CommitTS; a.Unknown {
-			r.Unknown, r.CommitTS = true, d.settle(a.start, a.primary)
+			r.Unknown, r.CommitTS = true, a.Settle(d.ctx, d.db)
 		}
 		switch {
 		case r.CommitTS != 0:
@@ -126,85 +123,4 @@ func (d *stock) run(t *lean.Txn) (r lean.Result, known bool) {
 		}
 		return r, true
 	}
-}
-
-// An Attempt is how one try of a transaction ended.
-type Attempt struct {
-	CommitTS timestamp.TS // Zero unless it is known to have committed.
-	Unknown  bool         // The answer to its commit was lost.
-
-	// With Unknown, these say whom to ask about.
-	start   uint64
-	primary []byte
-}
-
-// TryStock makes one try of t through TiKV's Go client. Of t it heeds Writes, Intent and Locked.
-func TryStock(ctx context.Context, db *txnkv.Client, t *lean.Txn) (a Attempt, _ error) {
-	start, err := db.GetTimestamp(ctx) // Begin would take it without a context.
-	if err != nil {
-		return a, err
-	}
-	txn, err := db.Begin(tikv.WithStartTS(start))
-	if err != nil {
-		return a, err
-	}
-	for _, w := range t.Writes {
-		switch {
-		case w.Delete:
-			err = txn.Delete(w.Key)
-		case w.Insert:
-			err = txn.GetMemBuffer().SetWithFlags(w.Key, w.Value, kv.SetPresumeKeyNotExists)
-		default:
-			err = txn.Set(w.Key, w.Value)
-		}
-		if err != nil {
-			return a, err
-		}
-	}
-	locked := sync.OnceFunc(func() {
-		if t.Locked != nil {
-			t.Locked(timestamp.TS(start))
-		}
-	})
-	if t.Intent != lean.Commit {
-		return a, prewriteOnly(ctx, txn, t.Intent, locked)
-	}
-	txn.SetCommitTSUpperBoundCheck(func(uint64) bool { locked(); return true }) // The one hook between the two phases.
-	err = txn.Commit(ctx)
-	committer := transaction.TxnProbe{KVTxn: txn}.GetCommitter()
-	switch {
-	case err == nil:
-		a.CommitTS = timestamp.TS(committer.GetCommitTS())
-	case !committer.IsNil() && committer.GetCommitTS() != 0 && (committer.GetUndeterminedErr() != nil || ctx.Err() != nil):
-		a.Unknown, a.start, a.primary = true, start, committer.GetPrimaryKey()
-	}
-	return a, err
-}
-
-func prewriteOnly(ctx context.Context, txn *transaction.KVTxn, intent lean.Intent, locked func()) error {
-	committer, err := transaction.TxnProbe{KVTxn: txn}.NewCommitter(0)
-	if err != nil {
-		return err
-	}
-	err = committer.PrewriteAllMutations(ctx)
-	committer.CloseTTLManager()
-	if err == nil {
-		locked()
-	}
-	if err != nil || intent == lean.RollBack {
-		committer.CleanupWithoutWait(ctx)
-	}
-	return err
-}
-
-// settle finds out what became of a commit whose answer was lost. It returns 0
-// if the transaction was rolled back, or the driver was stopped.
-func (d *stock) settle(start uint64, primary []byte) timestamp.TS {
-	for ; d.ctx.Err() == nil; sleep.For(d.ctx, pollInterval) {
-		status, err := d.db.GetLockResolver().GetTxnStatus(start, 0, primary)
-		if err == nil && status.TTL() == 0 {
-			return timestamp.TS(status.CommitTS())
-		}
-	}
-	return 0
 }

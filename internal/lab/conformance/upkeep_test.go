@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -37,7 +38,7 @@ func newYard(t *testing.T, controlFlags ...string) yard {
 		t.Fatal(err)
 	}
 	t.Cleanup(admin.Close)
-	db, err := lean.Open(t.Context(), lean.Config{Control: c.ControlAddrs()})
+	db, err := lean.Open(t.Context(), lean.Config{Config: kv.Config{Control: c.ControlAddrs()}, Patience: time.Minute})
 	if err != nil {
 		t.Fatal(err)
 	}

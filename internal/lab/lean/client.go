@@ -1,270 +1,254 @@
-// Package lean is a transaction client for load generators.
+// Package lean runs the transactions of load generators, as an application would: through client/kv, each on a goroutine.
+// Those that must misbehave between their locks and their commit go through TiKV's client, on the same connections.
 //
-// It commits as client/kv's DB.Write does, in one call or in two phases,
-// but costs a fraction of that client's CPU: transactions
-// are state machines under one mutex rather than goroutines, and a store gets
-// at most one message per Config.Linger. It only writes.
-//
-// # Promise
-//
-// An outcome is never a guess. A commit whose answer was lost is repeated
-// until the store says what became of it, and only then reported.
-//
-// The client never holds a transaction back to spare the cluster. Bearing an
-// overload is the stores' job, and a benchmark must show whether they do it.
+// An outcome is never a guess. One that is unknown is asked for until the stores tell it, and only then reported.
 package lean
 
 import (
 	"cmp"
-	"container/heap"
 	"context"
-	"crypto/tls"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/pdconn"
-	"github.com/rangefeed/rangefeed/internal/sequence"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/committer"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
-	pollInterval   = 5 * time.Millisecond
-	sweepInterval  = 50 * time.Millisecond // How often links are checked for silence.
-	connectGrace   = 3 * time.Second       // How long Open waits for stores that may be down.
-	saturatedShare = 0.7
+	pollInterval = 5 * time.Millisecond
+	// lastTry is how long after its Deadline a transaction that is under way may still end.
+	lastTry = time.Second
+	// So many goroutines wait for the next transaction, since a new one would have to grow its stack again.
+	maxIdleWorkers = 4096
+	// A second in which new transactions wait this long for a core counts as saturated.
+	saturatedWait = 50 * time.Millisecond
 )
 
 // Config says where the cluster is and how to treat it.
 type Config struct {
-	Control []string
-	TLS     *tls.Config // Nil for plain text.
-
-	// Linger is the least time between two messages to one node. Default 1 ms.
-	Linger time.Duration
-	// Silence is how long a store may owe answers and send none, not even to a
-	// health check, before its requests go to other replicas. Default 500 ms.
-	Silence time.Duration
-	// Patience is how long after its first try a transaction that meets a
-	// conflict still starts over. Default 10 s.
+	kv.Config
+	// Patience is the deadline of each transaction, unless it has a Hold. Default 10 s.
 	Patience time.Duration
-	// Commit, if set, is used in place of the protocol that the cluster asks for.
-	Commit sequence.Protocol
 }
 
 // A Client runs transactions. It is safe for concurrent use.
 type Client struct {
-	cfg     Config
-	control *pdconn.Conn
-	advice  *pdconn.Advice
-	ctx     context.Context //nolint:containedctx // Links and look-ups are started from callbacks, and end with the client.
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+	db       *kv.DB
+	patience time.Duration
+	ctx      context.Context //nolint:containedctx // Transactions outlive the calls that submit them, and end with the client.
+	stop     context.CancelFunc
+	closing  sync.Once
 
-	// arrived has the stores' messages that the next step is to handle.
-	arrivedMu sync.Mutex
-	arrived   []arrival
+	workers    sync.WaitGroup
+	open       atomic.Int64
+	idleMu     sync.Mutex
+	idle       []chan job
+	callbacks  sync.Mutex
+	sequenced  atomic.Uint64
+	saturated  atomic.Int64
+	lateSecond atomic.Int64 // The last that was counted as saturated.
+}
 
-	mu        sync.Mutex
-	now       time.Time // When the mutex was taken.
-	routes    routeTable
-	lookups   int // Under way.
-	links     map[uint64]*link
-	unsent    []*link // Those with queued calls.
-	timers    timerHeap
-	alarm     *time.Timer
-	alarmAt   time.Time
-	open      int // Transactions with work left, be it only tidying.
-	messages  uint64
-	sequenced uint64
-	fault     error
-
-	held      time.Duration // Of the mutex, since heldSince.
-	heldSince time.Time
-	saturated int
-
-	unstamped []*txn // Waiting for the next request to the oracle.
-	stamping  int    // Requests for timestamps in flight.
-	overlap   pdconn.Overlap
-	stampedAt time.Time
-	spares    sequence.Spares
-	unordered int // Spares that are yet to be asked for.
+type job struct {
+	*Txn
+	submitted time.Time
 }
 
 // Open loads the directory of ranges and connects to the stores.
 func Open(ctx context.Context, cfg Config) (*Client, error) {
-	cfg.Linger = cmp.Or(cfg.Linger, time.Millisecond)
-	cfg.Silence = cmp.Or(cfg.Silence, 500*time.Millisecond)
-	cfg.Patience = cmp.Or(cfg.Patience, 10*time.Second)
-	control, err := pdconn.Open(ctx, cfg.Control, cfg.TLS)
+	db, err := kv.Connect(ctx, cfg.Config)
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{cfg: cfg, control: control, advice: control.Advice(ctx, cfg.Commit), routes: newRouteTable(), links: map[uint64]*link{}}
-	c.ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
-	c.alarm = time.AfterFunc(time.Hour, func() { c.locked(func() {}) })
-	c.locked(c.sweepLinks)
-	if err := c.loadRoutes(ctx); err != nil {
-		c.Close()
-		return nil, fmt.Errorf("load the directory of ranges: %w", err)
+	if err := db.Warm(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("load the directory of ranges: %w", err), db.Close())
 	}
-	grace, cancel := context.WithTimeout(ctx, connectGrace)
-	defer cancel()
-	c.await(grace, c.allLinksUp)
+	c := &Client{db: db, patience: cmp.Or(cfg.Patience, 10*time.Second)}
+	c.ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	return c, nil
 }
 
 // Close ends the client. Open transactions are abandoned without a result.
 func (c *Client) Close() {
-	c.locked(c.stop)
-	c.control.Close()
-	c.workers.Wait()
+	c.closing.Do(func() {
+		c.idleMu.Lock()
+		c.stop()
+		for _, worker := range c.idle {
+			close(worker)
+		}
+		c.idle = nil
+		c.idleMu.Unlock()
+		c.workers.Wait()
+		_ = c.db.Close() // Every outcome that will be reported has been.
+	})
 }
 
 // Submit starts transactions. The caller bounds how many are open.
 func (c *Client) Submit(txns ...*Txn) {
-	c.locked(func() {
-		for _, t := range txns {
-			c.begin(t)
+	c.open.Add(int64(len(txns)))
+	now := time.Now()
+	c.idleMu.Lock()
+	defer c.idleMu.Unlock()
+	for _, t := range txns {
+		if last := len(c.idle) - 1; last >= 0 {
+			c.idle[last] <- job{t, now}
+			c.idle = c.idle[:last]
+		} else if c.ctx.Err() == nil {
+			c.workers.Go(func() { c.work(job{t, now}) })
 		}
+	}
+}
+
+func (c *Client) work(first job) {
+	// A context of its own spares the workers the mutex of one that they would all share.
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	jobs := make(chan job, 1)
+	for j, more := first, true; more; j, more = <-jobs {
+		c.finish(ctx, j)
+		c.idleMu.Lock()
+		stays := len(c.idle) < maxIdleWorkers && c.ctx.Err() == nil
+		if stays {
+			c.idle = append(c.idle, jobs)
+		}
+		if c.idleMu.Unlock(); !stays {
+			return
+		}
+	}
+}
+
+func (c *Client) finish(ctx context.Context, j job) {
+	if now := time.Now(); now.Sub(j.submitted) > saturatedWait && c.lateSecond.Swap(now.Unix()) != now.Unix() {
+		c.saturated.Add(1)
+	}
+	if r, known := c.run(ctx, j); known {
+		c.callbacks.Lock()
+		defer c.callbacks.Unlock()
+		j.Done(r)
+		c.open.Add(-1)
+	}
+}
+
+// run reports false if the client was closed before the transaction had an outcome.
+func (c *Client) run(life context.Context, j job) (r Result, known bool) {
+	giveUp := j.submitted.Add(c.patience)
+	end := giveUp
+	if !j.Deadline.IsZero() && j.Deadline.Before(giveUp) {
+		giveUp, end = j.Deadline, j.Deadline.Add(lastTry)
+	}
+	ctx := life
+	if !j.acts() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(life, end)
+		defer cancel()
+	}
+	for ; ; r.Retries++ {
+		err := c.try(ctx, life, j.Txn, &r)
+		pause := RetryPause(r.Retries)
+		if kv.IsOverload(err) && !errors.Is(err, kv.ErrOverloaded) {
+			r.Busy, r.Reason, pause = r.Busy+1, err.Error(), cmp.Or(j.BusyPause, jittered(firstBusyPause, maxBusyPause, r.Busy))
+		}
+		switch late := time.Until(giveUp) < pause; {
+		case r.CommitTS != 0:
+			r.Outcome = Committed
+		case life.Err() != nil:
+			return r, false
+		case (j.Intent == RollBack || j.Intent == AbandonLocks) && (err == nil || j.Once || late || errors.Is(err, kv.ErrOverloaded)):
+			r.Outcome = Aborted
+		case errors.Is(err, kv.ErrOverloaded) || late && !kv.IsConflict(err):
+			r.Outcome = TimedOut
+		case j.Once || late:
+			r.Outcome = Conflicted
+		default:
+			sleep.For(ctx, pause)
+			continue
+		}
+		return r, true
+	}
+}
+
+// acts reports whether t does something between its locks and its commit.
+func (t *Txn) acts() bool { return t.Intent > RollBack || t.Hold+t.RoundTrip > 0 || t.Locked != nil }
+
+// try sets r.CommitTS if t commits. It has ctx for that, and life to find out whether it has.
+func (c *Client) try(ctx, life context.Context, t *Txn, r *Result) error {
+	if t.acts() {
+		return c.act(ctx, life, t, r)
+	}
+	trace := committer.Trace{Spoil: t.Intent == RollBack}
+	writes := make([]kv.Write, len(t.Writes))
+	for i, w := range t.Writes {
+		if writes[i] = (kv.Write{Key: w.Key, Value: w.Value, Delete: w.Delete}); w.Insert {
+			trace.Inserts = append(trace.Inserts, w.Key)
+		}
+	}
+	ts, err := c.commit(committer.WithTrace(ctx, &trace), t, writes)
+	if errors.Is(err, committer.ErrNotSpoiled) {
+		return c.act(ctx, life, t, r)
+	}
+	if unknown, ok := errors.AsType[*kv.UnknownError](err); ok {
+		r.Unknown = true
+		for resolved := err; resolved != nil && sleep.For(life, pollInterval); {
+			ts, resolved = unknown.Resolve(life)
+		}
+	}
+	r.CommitTS, r.Unknown, r.Retries = ts, r.Unknown || trace.Lost, r.Retries+max(trace.Attempts-1, 0)
+	if ts != 0 && (trace.Committed || r.Unknown && trace.Attempts > 0) {
+		c.sequenced.Add(1)
+	}
+	if trace.Spoil && trace.Attempts > 0 {
+		return nil
+	}
+	return err
+}
+
+func (c *Client) commit(ctx context.Context, t *Txn, writes []kv.Write) (kv.Timestamp, error) {
+	if !t.Reads {
+		return c.db.Write(ctx, writes...)
+	}
+	keys := make([][]byte, len(writes))
+	for i, w := range writes {
+		keys[i] = w.Key
+	}
+	return c.db.Update(ctx, func(txn *kv.Txn) error {
+		_, err := txn.BatchGet(ctx, keys...)
+		for _, w := range writes {
+			if w.Delete {
+				err = cmp.Or(err, txn.Delete(w.Key))
+			} else {
+				err = cmp.Or(err, txn.Set(w.Key, w.Value))
+			}
+		}
+		return err
 	})
 }
 
-// Drain waits until every transaction has its result and has tidied up. It
-// also fails if a store has ever answered in a way that the protocol forbids.
-func (c *Client) Drain(ctx context.Context) (err error) {
-	c.await(ctx, func() bool { return c.open == 0 })
-	c.locked(func() {
-		if err = c.fault; err == nil && c.open > 0 {
-			err = fmt.Errorf("%d transactions are still open: %w", c.open, ctx.Err())
-		}
-	})
-	return err
+// Drain waits until every transaction has its result. It also fails if a store has ever answered in a way that the protocol forbids.
+func (c *Client) Drain(ctx context.Context) error {
+	for c.open.Load() > 0 && sleep.For(ctx, pollInterval) {
+	}
+	if fault := c.db.Stats().Fault; fault != nil {
+		return fault
+	} else if open := c.open.Load(); open > 0 {
+		return fmt.Errorf("%d transactions are still open: %w", open, ctx.Err())
+	}
+	return nil
 }
 
 // Stats are what a client has counted since it was opened.
 type Stats struct {
-	Messages uint64 // To and from the cluster.
-	// SaturatedSeconds are those in which the client's one mutex was nearly always
-	// held. Answers then wait for the client, and its latencies are not the cluster's alone.
+	Messages uint64 // Of sequenced commits, to and from the stores.
+	// SaturatedSeconds are those in which a transaction had to wait for one of this process's cores. Its latencies are then not the cluster's alone.
 	SaturatedSeconds int
 	// Sequenced counts the transactions that have committed in one call.
 	Sequenced uint64
 }
 
 // Stats returns the counts so far.
-func (c *Client) Stats() (s Stats) {
-	c.locked(func() { s = Stats{c.messages, c.saturated, c.sequenced} })
-	return s
-}
-
-// countStep adds the step that is ending to the time for which the mutex was held.
-func (c *Client) countStep() {
-	end := time.Now()
-	c.held += end.Sub(c.now)
-	if span := end.Sub(c.heldSince); span >= time.Second {
-		if float64(c.held) > saturatedShare*float64(span) {
-			c.saturated += int(span / time.Second)
-		}
-		c.held, c.heldSince = 0, end
-	}
-}
-
-func (c *Client) await(ctx context.Context, condition func() bool) {
-	for met := false; ctx.Err() == nil; time.Sleep(pollInterval) {
-		if c.locked(func() { met = condition() }); met {
-			return
-		}
-	}
-}
-
-// locked runs f as one step of the state machine, and sends what is due.
-func (c *Client) locked(f func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.ctx.Err() != nil {
-		return
-	}
-	c.now = time.Now()
-	for _, a := range c.takeArrived() {
-		c.received(a.link, a.message)
-	}
-	f()
-	for !c.timers[0].at.After(c.now) {
-		heap.Pop(&c.timers).(timer).run()
-	}
-	c.flushLinks()
-	c.flushStamps()
-	c.setAlarm()
-	c.countStep()
-}
-
-// setAlarm makes sure of a step when the next timer or lingering message is due.
-// A fixed tick would be simpler, but waking costs more than the work at low rates.
-func (c *Client) setAlarm() {
-	wait := c.timers[0].at.Sub(c.now) // There is always the next sweep.
-	if len(c.unsent) > 0 {
-		wait = min(wait, c.cfg.Linger)
-	}
-	if gap, ok := c.overlap.Gap(c.stamping); ok && len(c.unstamped) > 0 {
-		wait = min(wait, max(c.cfg.Linger, gap-c.now.Sub(c.stampedAt)))
-	}
-	if at := c.now.Add(wait); !c.alarmAt.After(c.now) || at.Before(c.alarmAt) {
-		c.alarmAt = at
-		c.alarm.Reset(wait)
-	}
-}
-
-// flushStamps asks the oracle for all waiting transactions, as soon as the connection would send the request.
-func (c *Client) flushStamps() {
-	gap, ok := c.overlap.Gap(c.stamping)
-	if len(c.unstamped) == 0 {
-		gap = max(gap, orderSparesAfter)
-	}
-	if len(c.unstamped)+c.unordered == 0 || !ok || c.now.Sub(c.stampedAt) < max(gap, c.cfg.Linger) {
-		return
-	}
-	n := min(len(c.unstamped), pdconn.MaxTimestamps)
-	batch := c.unstamped[:n]
-	c.unstamped, c.stamping, c.stampedAt = c.unstamped[n:], c.stamping+1, c.now
-	sentAt := c.now
-	c.messages += 2
-	spares := min(c.unordered, pdconn.MaxTimestamps-n)
-	c.unordered = 0
-	c.control.Timestamps(n+spares, func(first timestamp.TS) {
-		c.locked(func() {
-			c.stamping--
-			c.overlap.Observe(c.now.Sub(sentAt))
-			for i := range spares {
-				c.spares.Add(first+timestamp.TS(n+i), c.now)
-			}
-			for i, t := range batch {
-				c.stamped(t, first+timestamp.TS(i))
-			}
-		})
-	})
-}
-
-func (c *Client) after(d time.Duration, run func()) {
-	heap.Push(&c.timers, timer{c.now.Add(d), run})
-}
-
-type timer struct {
-	at  time.Time
-	run func()
-}
-
-type timerHeap []timer
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].at.Before(h[j].at) }
-func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *timerHeap) Push(x any)        { *h = append(*h, x.(timer)) }
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last] = timer{}
-	*h = (*h)[:last]
-	return t
+func (c *Client) Stats() Stats {
+	return Stats{c.db.Stats().Messages, int(c.saturated.Load()), c.sequenced.Load()}
 }

@@ -153,7 +153,7 @@ func (s *store) evaluate(c txn.Command) (txn.Outcome, engine.View) {
 // A port is a server, and a listener that remembers what it has accepted.
 type port struct {
 	net.Listener
-	server *server
+	server *Server
 	conns  sync.Map // By remote address.
 }
 
@@ -169,7 +169,7 @@ func serve(t testing.TB, limits Limits, current func() *store) *port {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	p := &port{Listener: listener}
-	p.server = &server{cfg: Config{
+	p.server = &Server{cfg: Config{
 		Store: func() (Store, error) { return current(), nil },
 		Connection: func(ctx context.Context) net.Conn {
 			from, _ := peer.FromContext(ctx)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -55,6 +56,7 @@ type Receiver struct {
 type inlet struct {
 	conn   net.Conn
 	socket *rpc.Socket  // Beneath conn.
+	guest  Guest        // Nil for a peer's.
 	queued atomic.Int32 // Frames that its goroutine has queued. No poll may overtake them.
 	lively atomic.Bool  // Its goroutine has read a small frame since the last Mute.
 
@@ -127,7 +129,7 @@ func (rc *Receiver) Mute() {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
 	for _, in := range rc.inlets {
-		if in.lively.Swap(false) && !in.muted {
+		if in.lively.Swap(false) && !in.muted && (in.guest == nil || len(rc.muted) < maxMutedWithGuests) {
 			in.setMuted(true)
 			rc.muted = append(rc.muted, in)
 		}
@@ -151,6 +153,7 @@ func (rc *Receiver) Poll() {
 	if rc.Sparse {
 		patience = maxSparsePolls
 	}
+	guestFrames := 0
 	rc.muted = slices.DeleteFunc(rc.muted, func(in *inlet) bool {
 		if !in.reading.TryLock() {
 			return false
@@ -160,8 +163,11 @@ func (rc *Receiver) Poll() {
 			return false
 		}
 		frames, caughtUp := 0, false
-		if !in.amidLargeFrame() {
+		if !in.amidLargeFrame() && (in.guest == nil || guestFrames < maxPolledGuestFrames) {
 			frames, caughtUp = in.read(maxPolledBytes, rc.Decode, func(deliver func()) { deliver() })
+		}
+		if in.guest != nil {
+			guestFrames += frames
 		}
 		if in.emptyPolls++; frames > 0 {
 			in.emptyPolls = 0
@@ -198,19 +204,23 @@ func (in *inlet) read(limit int, decode func([]byte) (func(), error), pass func(
 	if in.err != nil {
 		return 0, false
 	}
+	if in.guest != nil {
+		decode, pass = in.takeFrom(limit == maxPolledBytes), func(func()) {}
+	}
 	bytes := 0
 	emptied := in.socket.ReadArrived(limit, func() {
 		for in.err == nil {
-			in.unread = slices.Grow(in.unread, max(frameBytes(in.unread), bufferBytes)-len(in.unread))
+			in.unread = slices.Grow(in.unread, max(frameBytes(in.unread), in.bufferBytes())-len(in.unread))
 			n, err := in.conn.Read(in.unread[len(in.unread):cap(in.unread)])
 			in.unread, bytes = in.unread[:len(in.unread)+n], bytes+n
-			if frames += in.passFrames(decode, pass); in.err == nil {
-				in.err = err
+			if frames += in.passFrames(decode, pass); in.guest != nil && n > 0 {
+				in.err = in.guest.EndRead(frameBytes(in.unread), in.err)
 			}
+			in.err = cmp.Or(in.err, err)
 		}
 	})
 	if errors.Is(in.err, rpc.ErrNothingMore) {
-		if in.err = nil; bytes > 0 {
+		if in.err = nil; bytes > 0 && in.guest == nil {
 			in.err = in.acknowledge()
 		}
 	}
@@ -234,7 +244,7 @@ func (in *inlet) passFrames(decode func([]byte) (func(), error), pass func(deliv
 	switch {
 	case frameBytes(rest) > lengthBytes+maxFrameBytes:
 		in.err = errFrameTooLarge
-	case frames > 0 && cap(in.unread) > bufferBytes:
+	case frames > 0 && cap(in.unread) > in.bufferBytes():
 		in.unread = slices.Concat(rest) // A copy, which lets go of the large buffer.
 	case frames > 0:
 		in.unread = append(in.unread[:0], rest...)

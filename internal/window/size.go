@@ -1,0 +1,128 @@
+package window
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	firstPlaces, leastPlaces = 1024, 16
+	// Calls may take slack longer than the best that has been seen, or twice that best. With less, the stalls of shared machines would pass for a queue.
+	slack = 500 * time.Millisecond
+	// The size is set anew after each round, which lasts for roundTime and has roundCalls, or else lasts for maxRoundTime.
+	roundTime, roundCalls, maxRoundTime = 100 * time.Millisecond, 8, time.Second
+	// keptCalls of a round are enough for its medians.
+	keptCalls = 128
+	// A round makes room for at most maxGrowth times the calls that were open, and for at least half of them.
+	maxGrowth = 8
+	// sparePlaces come on top of each round's size. That is worth most to the smallest window, so writers tend to equal shares.
+	sparePlaces = 2
+	// Places that quick calls have not needed go at this rate in each round, down to firstPlaces.
+	fading = 0.97
+)
+
+// A size says how many calls may be open. It is a pure core.
+//
+// Behind a bottleneck, a call's time is in proportion to the calls that were open when it began. So each call that ends tells
+// how many may be open for it to have taken just its target time. The size is the median of those, which a dead range or a few large calls do not move.
+type size struct {
+	places int
+	best   time.Duration // The least median of a round, or zero before the first.
+
+	roundBegan time.Time
+	calls      []call // A sample of the round's.
+	ended      int
+	stuck      int // Calls that lapsed and then failed.
+	// slow is the round with the most calls open, of the latest that were slow and took about as long. It is zero if the last was not slow.
+	slow struct {
+		among float64
+		took time.Duration
+	}
+}
+
+// A call is one that has ended.
+type call struct {
+	among          int
+	took, allowed  time.Duration
+	failed, lapsed bool
+}
+
+func (s *size) target() time.Duration { return s.best + max(s.best, slack) }
+
+// lapse returns for how long a call holds its place.
+func (s *size) lapse() time.Duration { return 2 * s.target() }
+
+// room returns how many times as many calls could have been open beside c.
+func (s *size) room(c call) float64 {
+	target := s.target()
+	if c.allowed > 0 {
+		target = max(min(target, c.allowed/2), 2*s.best)
+	}
+	room := min(float64(target)/float64(max(c.took, 1)), maxGrowth)
+	if c.failed {
+		return min(room, 0.5)
+	}
+	return room
+}
+
+func (s *size) observe(c call, now time.Time) {
+	if s.roundBegan.IsZero() {
+		s.roundBegan = now
+	}
+	if c.failed && c.lapsed {
+		s.stuck++
+	} else if s.ended++; len(s.calls) < keptCalls {
+		s.calls = append(s.calls, c)
+	} else if s.ended%4 == 0 {
+		s.calls[s.ended/4%keptCalls] = c
+	}
+	if lasted := now.Sub(s.roundBegan); lasted >= maxRoundTime || lasted >= roundTime && s.ended >= roundCalls || s.ended >= s.places {
+		s.endRound()
+		s.roundBegan, s.calls, s.ended, s.stuck = now, s.calls[:0], 0, 0
+	}
+}
+
+func (s *size) endRound() {
+	if len(s.calls) == 0 { // Calls that were stuck count only if no others have ended.
+		s.places = max(s.places/2, leastPlaces)
+		return
+	}
+	took := time.Duration(s.median(func(c call) float64 { return float64(c.took) }))
+	sound := s.median(func(c call) float64 { return float64(count(c.failed)) }) == 0
+	if sound && (s.best == 0 || took < s.best) {
+		s.best = max(took, 1)
+	}
+	const slow, relief = 0.8, 3
+	room, among := s.median(s.room), s.median(func(c call) float64 { return float64(c.among) })
+	switch alike := max(took, s.slow.took)-min(took, s.slow.took) < s.slow.took/4; {
+	case room >= slow || !sound:
+		s.slow.among = 0
+	case among <= s.slow.among/relief && alike || s.slow.among > 0 && among <= leastPlaces:
+		// Far fewer calls take just as long, so this writer's own are not the cause. The cluster has become slower, or more distant.
+		s.best, s.slow.among = took, 0
+	case among >= s.slow.among || !alike:
+		s.slow.among, s.slow.took = among, took
+	}
+	fitting := int(s.median(func(c call) float64 { return float64(c.among) * s.room(c) })) + sparePlaces
+	if room >= 1 {
+		s.places = max(fitting, int(fading*float64(s.places)), min(s.places, firstPlaces))
+	} else {
+		s.places = max(min(fitting, s.places+sparePlaces), min(s.places, int(among))/2, leastPlaces)
+	}
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (s *size) median(of func(call) float64) float64 {
+	values := make([]float64, 0, keptCalls)
+	for _, c := range s.calls {
+		values = append(values, of(c))
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
