@@ -120,7 +120,7 @@ func writingFlags(f *pflag.FlagSet, how *bench.Writing) {
 	f.DurationVar(&how.Linger, "linger", how.Linger, "least time between two messages from a generator to one node")
 	f.Var(&how.Commit, "commit", "sequenced or two-phase (default: as the cluster tells its writers)")
 	f.BoolVar(&how.Stock, "stock", false, "write through TiKV's Go client, with its default settings")
-	f.DurationVar(&how.BusyPause, "busy-retry", 0, "resend a request so long after a store refused it as too busy (default: back off as TiKV's Go client does)")
+	f.DurationVar(&how.BusyPause, "busy-retry", 0, "start a transaction over so long after a store refused it as too busy (default: 0.1 to 2 s)")
 }
 
 func checkWriting(how bench.Writing) error {
