@@ -36,7 +36,7 @@ type size struct {
 	// slow is the round with the most calls open, of the latest that were slow and took about as long. It is zero if the last was not slow.
 	slow struct {
 		among float64
-		took time.Duration
+		took  time.Duration
 	}
 }
 

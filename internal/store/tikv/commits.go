@@ -259,9 +259,10 @@ func (l *line) encode() []byte {
 	for _, a := range l.answers {
 		outcome, at := commitcall.Answered, len(b)
 		part, _ := a.reply.(*kvrpcpb.PrewriteResponse)
-		if a.kind == partKind {
+		switch a.kind {
+		case partKind:
 			outcome = commitcall.OutcomeOf(part)
-		} else if a.kind == 0 {
+		case 0:
 			outcome = commitcall.Unknown
 		}
 		if b = commitcall.BeginFrame(b, a.id, outcome); outcome == commitcall.Committed {
