@@ -61,7 +61,7 @@ func TestCallsThatWaitDoNotStopTheOthersOfABusyProcess(t *testing.T) {
 	} {
 		for where, setbacks := range map[string]bool{"at a dead range": true, "in their own code": false} {
 			t.Run(name+", "+where, func(t *testing.T) {
-				if !setbacks && c.tick > 0 && knownbug.Expected(t, "In a Go process whose cores are busy, transactions that wait in your own code hold up new ones", "would have with none stuck") {
+				if !setbacks && c.tick > 0 && knownbug.Expected(t, "In a Go process whose cores are busy, transactions of `kv.Open`'s client that wait in your own code hold up new ones", "would have with none stuck") {
 					return
 				}
 				synctest.Test(t, func(t *testing.T) { waitBesideOthers(t, c.tick, c.call, c.stuck, setbacks) })
