@@ -98,18 +98,18 @@ func (c *crowd) harass() {
 	c.breakProtocol()
 	c.heatKey()
 	if w.plays(largeWriter) {
-		c.every(1, 12*time.Second, func(ctx context.Context, dice *rand.Rand) {
+		c.inTwoPhases(1, 12*time.Second, func(ctx context.Context, dice *rand.Rand) {
 			_, _ = w.interleave(ctx, dice, manyLocks) // Faults may make it fail.
 		})
 	}
 	if w.plays(pileUpWriter) {
-		c.every(1, 12*time.Second, func(ctx context.Context, dice *rand.Rand) { _ = w.pileUp(ctx, dice) })
+		c.inTwoPhases(1, 12*time.Second, func(ctx context.Context, dice *rand.Rand) { _ = w.pileUp(ctx, dice) })
 	}
 	if w.plays(distantWriter) {
-		c.every(1, time.Second, func(ctx context.Context, dice *rand.Rand) { _ = w.commitFromAfar(ctx, dice) })
+		c.inTwoPhases(1, time.Second, func(ctx context.Context, dice *rand.Rand) { _ = w.commitFromAfar(ctx, dice) })
 	}
 	if holders := w.holders(); len(holders) > 0 {
-		c.every(1, time.Second, func(ctx context.Context, dice *rand.Rand) {
+		c.inTwoPhases(1, time.Second, func(ctx context.Context, dice *rand.Rand) {
 			busy, cancel := context.WithTimeout(ctx, upTo(dice, maxHold))
 			defer cancel()
 			_ = w.hold(ctx, busy, dice, pick(dice, holders...), func() {})
@@ -119,10 +119,10 @@ func (c *crowd) harass() {
 
 func (c *crowd) breakProtocol() {
 	if c.w.plays(outOfTurnWriter) {
-		c.every(3, 100*time.Millisecond, c.w.outOfTurn)
+		c.inTwoPhases(3, 100*time.Millisecond, c.w.outOfTurn)
 	}
 	if c.w.plays(futureWriter) {
-		c.every(1, 100*time.Millisecond, c.w.forge)
+		c.inTwoPhases(1, 100*time.Millisecond, c.w.forge)
 	}
 }
 

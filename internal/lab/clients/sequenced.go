@@ -9,7 +9,9 @@ import (
 )
 
 // inOneCall reports whether the next transaction is to be sequenced. Every second one is, so that both protocols meet on all keys.
-func (w *Workload) inOneCall() bool { return w.turns.Add(1)%2 == 0 }
+func (w *Workload) inOneCall() bool {
+	return w.turns.Add(1)%2 == 0 || !w.mayUseTwoPhases(&w.lulls.ordinary)
+}
 
 // commitInOneCall is commit through kv.Txn.
 func (w *Workload) commitInOneCall(ctx context.Context, kind string, plan func(start history.TS) ([]mutation, error)) error {

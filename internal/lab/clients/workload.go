@@ -60,6 +60,8 @@ type Config struct {
 	Collect bool
 	// Hostile names the hostile writers to play, from HostileWriters.
 	Hostile []string
+	// Lulls has Load commit next to nothing in two phases for most of the time.
+	Lulls bool
 }
 
 // A Workload is one process's clients.
@@ -84,6 +86,7 @@ type Workload struct {
 	newest  atomic.Uint64 // The highest timestamp that the oracle has given.
 	spared  atomic.Pointer[history.TS]
 	ledger  ledger
+	lulls   lulls
 	// backlogTurn is held by the one consumer with a backlog that is decoding a line.
 	backlogTurn sync.Mutex
 
@@ -165,6 +168,7 @@ func Open(ctx context.Context, cfg Config) (_ *Workload, err error) {
 func (w *Workload) Load(ctx context.Context) <-chan struct{} {
 	clients := &crowd{w: w, ctx: ctx}
 	every := clients.every
+	w.lulls.on.Store(w.cfg.Lulls)
 	every(transferers, 40*time.Millisecond, w.transfer)
 	every(1, 100*time.Millisecond, w.countMoney)
 	every(4, 20*time.Millisecond, w.useRegister)
@@ -181,9 +185,9 @@ func (w *Workload) Load(ctx context.Context) <-chan struct{} {
 		clients.writeOrdinarily()
 		clients.harass()
 		every(1, time.Second, w.wide)
-		every(1, 3*time.Second, w.huge)
-		every(6, 100*time.Millisecond, w.misbehave)
-		every(2, time.Second, w.dawdle)
+		clients.inTwoPhases(1, 3*time.Second, w.huge)
+		clients.inTwoPhases(6, 100*time.Millisecond, w.misbehave)
+		clients.inTwoPhases(2, time.Second, w.dawdle)
 		every(1, 200*time.Millisecond, w.scanSome)
 		every(3, 200*time.Millisecond, w.roam)
 		every(1, time.Second, w.auditSome)
@@ -201,6 +205,7 @@ func (w *Workload) Load(ctx context.Context) <-chan struct{} {
 	go func() {
 		defer close(done)
 		clients.Wait()
+		w.lulls.on.Store(false)
 	}()
 	return done
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/lab/clients"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
@@ -51,5 +52,28 @@ func switchDecisionLog(ctx context.Context, cfg Config, w *clients.Workload, rig
 		}
 		others := slices.DeleteFunc([]adminapi.LogMode{adminapi.LogOff, adminapi.LogShadow, adminapi.LogOn}, func(m adminapi.LogMode) bool { return m == mode })
 		mode = others[dice.IntN(len(others))]
+	}
+}
+
+func (c Config) keepsLog() bool {
+	return c.DecisionLog != "" && c.DecisionLog != string(adminapi.LogOff)
+}
+
+// JoinLed is the kind of the note for each second in which a capture node's join had changes before the stores' frontier.
+const JoinLed = "join-led"
+
+// watchJoin makes those notes until ctx ends. A run without any has not tested the join.
+func watchJoin(ctx context.Context, cfg Config, w *clients.Workload, captures []*cluster.Node) {
+	last := make([]float64, len(captures))
+	for cfg.keepsLog() && sleep.For(ctx, time.Second) {
+		for i, n := range captures {
+			joined, found := scrape(ctx, n)["rangefeed_capture_join_changes_total"]
+			if joined > last[i] {
+				w.Note(JoinLed, fmt.Sprintf("%s, with %.0f changes", n.Name, joined-last[i]), 0)
+			}
+			if found { // It falls with a restart.
+				last[i] = joined
+			}
+		}
 	}
 }

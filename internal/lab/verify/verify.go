@@ -194,6 +194,7 @@ func record(ctx context.Context, cfg Config, dir string) ([]*history.History, []
 		Control: cluster.Advertised(rig.Controls), Capture: cluster.Advertised(rig.Captures), Process: "verify",
 		Seed: cfg.Seed, Rate: cfg.Rate, Bulk: cfg.Bulk, Retention: cfg.retention(), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
 		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, clients.Collection), Hostile: cfg.Hostile,
+		Lulls: cfg.keepsLog(),
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, rig.Crashed())
@@ -214,6 +215,7 @@ func record(ctx context.Context, cfg Config, dir string) ([]*history.History, []
 		soak.Go(func() { usage = watchUsage(stormy, rig.Nodes(), cfg.Duration) })
 	}
 	soak.Go(func() { switchDecisionLog(loaded, cfg, w, rig) })
+	soak.Go(func() { watchJoin(loaded, cfg, w, rig.Captures) })
 	plan := fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak, Clients: w,
 		Exited: func(err error) { w.Expect(history.NoExit, err) },
 		Injected: func(kind, detail string, lasted time.Duration) {
