@@ -25,6 +25,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [failover](failover.md): where a lost rack's second went, and why its return was worse.
 - [sick-stores](sick-stores.md): the first design for a store that is slow or stutters, which stepped aside by itself.
 - [slow-stores](slow-stores.md): the second, with one authority and one budget for moving leaders.
+- [saturated-stores](saturated-stores.md): finding the stores that are short of cores, and a budget of their own.
 - [large-transactions](large-transactions.md): transactions larger than capture's memory, and what they cost others.
 - [lock-limits](lock-limits.md): a hard limit on locks, and requests whose cost grew with what came before.
 - [split-and-merge](split-and-merge.md): splits without elections, and merges as two-phase commit.

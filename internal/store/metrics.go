@@ -89,6 +89,7 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge("old_transactions", "Transactions that are being pushed, once for each range that they have locks in.", func(s stats) uint64 { return uint64(s.OldTransactions) })
 	seconds("push_age", "How old a lock must now be to be pushed. It follows how long locks usually live.", func(s stats) time.Duration { return s.PushAge })
 	seconds("delay", "How long a new transaction's work waits here. The oracle sheds by this.", func(s stats) time.Duration { return s.Delay })
+	seconds("loop_delay", "How long inputs wait for the store's loop. Control takes the leaders from a store in which that stands out.", func(stats) time.Duration { return p.currentLoopDelay() })
 	gauge("queued_requests", "Requests that wait for admission.", func(s stats) uint64 { return uint64(s.Queued) })
 	gauge("hot_key_conflicts", "Prewrites that lost on the hottest key in the last second.", func(s stats) uint64 { return uint64(s.HotKey.PerSecond) })
 	counter("pushes", "Pushes sent to the primaries of old locks.", func(s stats) uint64 { return s.Pushes })

@@ -9,7 +9,8 @@ import (
 // ticks tells the host of the time. Waking the process costs far more than a tick does, so a
 // host that rests is not woken for ticks. It gets one before whatever ends its rest. Only the loop calls these methods.
 type ticks struct {
-	tick func(elapsed time.Duration)
+	tick  func(elapsed time.Duration)
+	delay *loopDelay
 	// timer goes through the inbox, so that a peer is not blamed for the silence of frames that are waiting there.
 	timer *time.Timer
 
@@ -18,7 +19,7 @@ type ticks struct {
 }
 
 func (s *store) newTicks() *ticks {
-	t := &ticks{last: time.Now(), tick: func(elapsed time.Duration) {
+	t := &ticks{last: time.Now(), due: time.Now(), delay: &s.loopDelay, tick: func(elapsed time.Duration) {
 		s.host.Tick(elapsed)
 		s.link.SetDelay(s.id, s.host.Delay())
 	}}
@@ -29,6 +30,7 @@ func (s *store) newTicks() *ticks {
 func (t *ticks) tickIfDue() {
 	if elapsed := time.Since(t.last); elapsed >= replica.TickInterval {
 		t.last = t.last.Add(elapsed)
+		t.delay.observe(t.last.Sub(t.due), elapsed)
 		t.tick(elapsed)
 	}
 }

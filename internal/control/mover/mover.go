@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
@@ -42,6 +43,8 @@ type Config struct {
 	Stores func() []placement.Store
 	// Orders, if set, returns the operators' standing orders.
 	Orders func() *pb.PlacementOrders
+	// Overloaded, if set, reports whether the oracle sheds transactions.
+	Overloaded func() bool
 	// Permitted reports whether a store has a permit to stop.
 	Permitted func(store uint64) bool
 	// Dial returns a shared connection.
@@ -61,6 +64,7 @@ type Config struct {
 type Mover struct {
 	cfg        Config
 	unanswered atomic.Bool
+	yielding   *rate.Limiter // See yield.go.
 
 	mu         sync.Mutex           // Comes before the directory's lock.
 	dir        *directory.Directory // A mirror of the live one, so that no pass holds up a report or a look-up.
@@ -74,7 +78,7 @@ type Mover struct {
 // New returns a Mover. It serves requests at once, and the planner while Run does.
 func New(cfg Config) *Mover {
 	dir := directory.New()
-	return &Mover{cfg: cfg, dir: dir, planner: placement.New(cfg.Placement, dir), background: map[*placement.Task]context.CancelFunc{}}
+	return &Mover{cfg: cfg, yielding: rate.NewLimiter(leastMoves, leastMoves), dir: dir, planner: placement.New(cfg.Placement, dir), background: map[*placement.Task]context.CancelFunc{}}
 }
 
 // TakeUnanswered reports whether a call to a store has failed since it was last asked.
@@ -157,7 +161,11 @@ func (m *Mover) Run(ctx context.Context) {
 				m.background[t] = cancel
 				wg.Go(func() {
 					defer cancel()
-					m.end(t, m.do(ctx, t, t.Ranges[0].Start))
+					err := m.yield(ctx, t)
+					if err == nil {
+						err = m.do(ctx, t, t.Ranges[0].Start)
+					}
+					m.end(t, err)
 				})
 			}
 		})

@@ -17,6 +17,9 @@ const (
 	// if that is more, and at least minBudget. It refills from empty in refillTime.
 	budgetDivisor, minBudget = 100, 256
 	refillTime               = 30 * time.Second
+	// Saturated stores have a budget of their own, with this divisor. Among 400 on shared machines, one in two seconds became so.
+	// Balance may later move as many leaders as they have given up, or those would gather on ever fewer stores.
+	reliefDivisor = 10
 	// This share of the budget is kept for the stores that have been slow for lastingSpell. On noisy
 	// machines brief stalls would otherwise spend it all, and the one that is really sick would keep its leaders.
 	// An evacuation may begin once the budget has as large a share of what it needs.
@@ -35,8 +38,8 @@ const (
 // A leaderBudget is a token bucket of leader moves. The zero value is full.
 type leaderBudget struct{ size, spent float64 }
 
-func (b *leaderBudget) refill(elapsed time.Duration, ranges, stores int) {
-	b.size = float64(max(minBudget, ranges/budgetDivisor, ranges/max(stores, 1)))
+func (b *leaderBudget) refill(elapsed time.Duration, ranges, stores, divisor int) {
+	b.size = float64(max(minBudget, ranges/divisor, ranges/max(stores, 1)))
 	b.spent = max(b.spent-b.size*elapsed.Seconds()/refillTime.Seconds(), 0)
 }
 
@@ -47,6 +50,17 @@ func (b *leaderBudget) affordsBalance() bool { return b.size-b.spent-1 >= reserv
 func (b *leaderBudget) affordsEvacuation(leaders int) bool {
 	return b.size-b.spent >= reservedShare*min(float64(leaders), b.size)
 }
+
+// spendOnBalance pays for the move of one leader, which mayBalance has allowed.
+func (p *Planner) spendOnBalance() {
+	if p.relieved > 0 {
+		p.relieved--
+	} else {
+		p.leaderMoves.spent++
+	}
+}
+
+func (p *Planner) mayBalance() bool { return p.relieved > 0 || p.leaderMoves.affordsBalance() }
 
 // lingers reports whether a store that capture does not hear has had its order, and time to obey. It keeps the ranges
 // in which a large transaction is committing. That saves capture nothing, and would let a writer hold the checkpoint.
@@ -107,6 +121,12 @@ func (p *Planner) Evacuations() (stores []uint64) {
 			if !s.Unheard && !p.takeZoneTurn(size) {
 				continue
 			}
+		} else if s.Saturated {
+			if !p.relief.affordsEvacuation(s.leaders) {
+				continue
+			}
+			p.relief.spent += float64(s.leaders)
+			p.relieved = min(p.relieved+s.leaders, p.dir.Len())
 		} else if lasting := p.now.Sub(s.SlowSince) >= lastingSpell; !lasting || !s.Unheard {
 			if waiting = waiting || !p.leaderMoves.affordsEvacuation(s.leaders) || !lasting && !p.leaderMoves.hasReserve(); waiting {
 				continue

@@ -33,10 +33,11 @@ type Judge struct {
 	Rack, Zone func(store uint64) string
 
 	behindSince map[uint64]time.Time
-	spells      map[uint64]spell // The latest of each store that is slow.
-	unheard     map[uint64]bool  // By some shard, at the last look.
-	spareable   bool             // The other stores could lead all that those do.
-	sites       map[uint64]site  // Of the stores that are up.
+	lateSince   map[uint64]time.Time // See saturated.go.
+	spells      map[uint64]spell     // The latest of each store that is slow.
+	unheard     map[uint64]bool      // By some shard, at the last look.
+	spareable   bool                 // The other stores could lead all that those do.
+	sites       map[uint64]site      // Of the stores that are up.
 	// If spread, every range survives the loss of any one zone or rack, as widest says.
 	widest level
 	spread bool
@@ -79,6 +80,7 @@ func (j *Judge) noteGain(unheard int, now time.Time) {
 // Pardon forgets a store's past. If it is still behind, it is soon slow again.
 func (j *Judge) Pardon(id uint64) {
 	delete(j.behindSince, id)
+	delete(j.lateSince, id)
 	delete(j.spells, id)
 }
 
@@ -178,6 +180,7 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 			j.mark(id, now)
 		}
 	}
+	j.observeLoops(now, stats)
 }
 
 // suspectedByMost returns the stores that over half of their peers have given up on. One that has given up on all of

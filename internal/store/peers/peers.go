@@ -32,10 +32,11 @@ type Peer struct {
 	Fence timestamp.TS
 
 	debt
-	out      outbox
-	fullness support.Fullness // Its disk, as of its latest frame.
-	echoes   echoTimer
-	silences recentMax
+	out               outbox
+	fullness          support.Fullness // Its disk, as of its latest frame.
+	echoes            echoTimer
+	silences          recentMax
+	freshAt, steadyAt time.Duration // See [Set.HalfKeepUp].
 }
 
 // Self is what every frame says of its sender. The caller keeps it up to date.
@@ -124,7 +125,7 @@ func (s *Set) Activate(replica uint64) {
 		return
 	}
 	if p := s.Of(replica); !p.Active {
-		p.Active, p.Suspected, p.HeardAt = true, false, s.clock.Now
+		p.Active, p.Suspected, p.HeardAt, p.freshAt = true, false, s.clock.Now, s.clock.Now
 		p.silences.add(SuspectAfter)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/beat"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -19,6 +20,8 @@ const (
 	// A store has lost control's news once its fences have been above its ceiling for so long. That outlasts the
 	// wait for the next notice, which a leap of the oracle's clock or a pause of the store may bring about.
 	uninformedAfter = 4 * time.Second
+	// A large cluster waits so many times its allowance longer, since a slow control would have all stores hand over at once.
+	uninformedAllowances = 40
 )
 
 // handover gives away the leaderships of a store that is stopping, slow, or cut off from control.
@@ -36,6 +39,9 @@ type handover struct {
 	// No client can commit here above the ceiling. uninformedSince is 0 unless the fences have passed it.
 	ceiling         timestamp.TS
 	uninformedSince time.Duration
+	stores          int // In the cluster.
+	// alone says that half of its peers keep getting fences. If they do not, the oracle is slow, and no store would lead any better.
+	alone bool
 }
 
 // evacuate implements [Host.Evacuate].
@@ -57,6 +63,7 @@ func (ho *handover) mustShed() bool {
 	if !ho.fenceless(ho.clock.OwnFence) {
 		ho.fencedAt = ho.clock.Now
 	}
+	ho.alone = ho.peers.HalfKeepUp(ho.fenceless)
 	if ho.ceiling == 0 || ho.clock.HighestFence <= ho.ceiling {
 		ho.uninformedSince = 0
 	} else if ho.uninformedSince == 0 {
@@ -67,8 +74,8 @@ func (ho *handover) mustShed() bool {
 
 // mustLeave is mustShed for the reasons that cannot wait.
 func (ho *handover) mustLeave() bool {
-	return ho.stopping || ho.clock.Now-ho.fencedAt >= fencelessAfter ||
-		ho.uninformedSince != 0 && ho.clock.Now-ho.uninformedSince >= uninformedAfter
+	return ho.stopping || ho.alone && ho.clock.Now-ho.fencedAt >= fencelessAfter ||
+		ho.uninformedSince != 0 && ho.clock.Now-ho.uninformedSince >= uninformedAfter+uninformedAllowances*beat.Allowance(ho.stores)
 }
 
 // stop implements [Host.Stop].
@@ -90,6 +97,13 @@ func (ho *handover) fitToLead(replica uint64) bool {
 	return !p.Slow() && !ho.fenceless(p.Fence)
 }
 
+// outpaced reports whether another of r's voters could take over, and answers much sooner. It would be in vain to pass r to a store that is saturated too.
+func (ho *handover) outpaced(r *replica, id uint64) bool {
+	return slices.ContainsFunc(r.desc.Voters, func(other uint64) bool {
+		return other != r.id && other != id && ho.peers.Of(id).OutpacedBy(ho.peers.Of(other)) && ho.fitToLead(other) && ho.replication.caughtUp(r, other)
+	})
+}
+
 func (ho *handover) tick() {
 	if ho.mustShed() && ho.roles.led > 0 {
 		ho.shedLeaders()
@@ -109,7 +123,7 @@ func (ho *handover) shedLeaders() {
 		// The choice turns with time, in case a successor is stopping too.
 		voters, turn := r.desc.Voters, r.rangeID+uint64(ho.clock.Now/transferTime)
 		for i := range uint64(len(voters)) {
-			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && (ho.stopping || ho.fitToLead(id)) && ho.replication.caughtUp(r, id) {
+			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && (ho.stopping || ho.fitToLead(id) && !ho.outpaced(r, id)) && ho.replication.caughtUp(r, id) {
 				// A store that is slow or has lost the oracle would wait for its parts in vain.
 				if !ho.stopping || r.drainParts(&ho.clock) {
 					ho.replication.transfer(r, id)

@@ -155,6 +155,7 @@ func (h *Host) SetClusterSize(stores int) {
 	h.watermarks.setClusterSize(stores)
 	h.pushes.parts.SetClusterSize(stores)
 	h.pushes.pusher.SetClusterSize(stores)
+	h.handover.stores = stores
 }
 
 // SetGoneStores says which stores control has removed for good. The host ignores their
