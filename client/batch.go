@@ -95,6 +95,8 @@ type Batch struct {
 	Progress *Progress
 	// History comes with Rows, or with the Progress of a rolling snapshot. Save it with them, to resume the snapshot with.
 	History string
+	// Skipped is what a node sends in place of changes that a resuming reader has had. A [Reader] hands out none.
+	Skipped Sum
 	// Changes may end in mid-transaction, unless a Checkpoint follows.
 	Changes Block
 	// Before, with Options.Before, has a record for each change: a put of the
@@ -138,7 +140,7 @@ func (b Batch) All() iter.Seq[Change] {
 func (b Batch) bytes() int { return len(b.Rows) + len(b.Changes) + len(b.Before) }
 
 func (b Batch) empty() bool {
-	return len(b.Rows)+len(b.Changes) == 0 && b.Progress == nil && b.Checkpoint == nil && b.Heartbeat == nil
+	return len(b.Rows)+len(b.Changes) == 0 && b.Progress == nil && b.Checkpoint == nil && b.Heartbeat == nil && b.Skipped.Count == 0
 }
 
 func (b Batch) run() run { return run{b.Changes, b.Before} }
@@ -167,7 +169,7 @@ func (r *run) add(c, before Record) {
 
 // decodeBatch checks that m's blocks can be read.
 func decodeBatch(m *message) (Batch, error) {
-	b := Batch{Rows: m.GetRows(), History: m.GetHistory(), Changes: m.GetChanges(), Before: m.GetBefore(), memory: m.memory}
+	b := Batch{Rows: m.GetRows(), History: m.GetHistory(), Changes: m.GetChanges(), Before: m.GetBefore(), Skipped: m.GetSkipped().Decode(), memory: m.memory}
 	if err := errors.Join(b.Rows.Check(), b.Changes.Check(), b.Before.Check()); err != nil {
 		return Batch{}, broken("%v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -99,12 +100,25 @@ func (c *Client) noteLoaded(name string, checkpoint *Checkpoint) {
 }
 
 func (c *Client) ack(ctx context.Context, name string, ts Timestamp, by *pb.SinkRun) error {
+	req := c.ackRequest(name, ts)
+	req.By = by
+	return c.sendAck(ctx, req)
+}
+
+// ackRequest says what is now known of the consumer's snapshot. By the time that it is sent, the snapshot may have ended.
+func (c *Client) ackRequest(name string, ts Timestamp) *pb.FeedAckRequest {
 	noted, _ := c.loaded.Load(name)
 	loaded, _ := noted.(Timestamp)
 	noted, _ = c.partial.Load(name)
 	lastPartial, loading := noted.(Timestamp)
+	return &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Loaded: uint64(loaded), Partial: loading && ts <= lastPartial}
+}
+
+func (c *Client) sendAck(ctx context.Context, req *pb.FeedAckRequest) error {
 	return counted(func(deletions uint64) error {
-		_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Deletions: &deletions, By: by, Loaded: uint64(loaded), Partial: loading && ts <= lastPartial})
+		try := proto.CloneOf(req)
+		try.Deletions = &deletions
+		_, err := call(ctx, c, pb.FeedClient.Ack, try)
 		return err
 	})
 }
@@ -148,6 +162,7 @@ func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
 	if _, err := c.Now(ctx); err != nil {
 		return err
 	}
+	c.flushAcks(ctx, name) // One that came later would create the name again.
 	address := c.addresses()[0]
 	err := counted(func(deletions uint64) error {
 		_, err := callNode(ctx, c, address, pb.FeedClient.DeleteConsumer, &pb.FeedConsumerName{Name: name, Deletions: &deletions})

@@ -94,6 +94,7 @@ type Client struct {
 	partial   sync.Map // For each that is amid one, the Timestamp of its last partial checkpoint.
 	unloaded  sync.Map // For each whose snapshot has passed no checkpoint, the Timestamp at which that began.
 	acked     sync.Map // For each, the Timestamp of the last Ack since its last Read.
+	ackers    sync.Map // The consumer's name for each *acker of an open Reader.
 	ownConns  *semaphore.Weighted
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64
@@ -148,6 +149,9 @@ func New(cfg Config) (*Client, error) {
 
 // Close ends the client's connections, and with them its Readers.
 func (c *Client) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
+	defer cancel()
+	c.flushAcks(ctx, "")
 	c.stopWatch()
 	defer c.redials.Wait()
 	c.mu.Lock()

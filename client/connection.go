@@ -55,6 +55,10 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 		nodes, whole = nodes[:1], true
 	}
 	req = proto.CloneOf(req)
+	interval := time.Duration(req.GetIntervalMs()) * time.Millisecond
+	if len(nodes) > 1 { // A merge needs every change and checkpoint of each shard.
+		req.IntervalMs, req.AfterTs, req.AfterKey = 0, 0, nil
+	}
 	streams := make([]source, len(nodes))
 	for i, node := range nodes {
 		if !whole {
@@ -87,6 +91,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 		if only, err = conn.withEvidence(only, nodes, req.GetKeyOrder()); err != nil {
 			return err
 		}
+		only = paceMerge(only, req, interval)
 	}
 	conn.batches = make(chan Batch, conn.relay.readAhead())
 	conn.tasks.Go(func() { conn.err = conn.receive(only); close(conn.batches) })

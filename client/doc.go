@@ -17,6 +17,9 @@
 //
 // The first run gets a row for each live key, and then the changes. Later runs resume from the last Ack.
 //
+// Ack does not wait for the cluster, so call it at every checkpoint. You may also save every checkpoint in
+// a database, however slow: the checkpoints that arrive meanwhile are handed out as one.
+//
 // # The promise
 //
 // A [Reader] hands out each change once, whatever happens to the capture nodes.

@@ -75,6 +75,7 @@ func (l *lineage) accept(b Batch) (Batch, error) {
 			return b, nil
 		}
 	}
+	l.repeated, b.Skipped = l.repeated.Plus(b.Skipped), Sum{}
 	fresh, err := l.acceptChanges(b.run())
 	if err != nil {
 		return Batch{}, err

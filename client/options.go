@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -91,6 +93,9 @@ type Options struct {
 	Until *Timestamp
 	Keys  Keys
 	Order Order
+	// Interval is the least time between two checkpoints, up to a second. Changes do not wait for it. It is not needed
+	// to keep up: a caller that is slower than the checkpoints gets those that have arrived meanwhile as one.
+	Interval time.Duration
 	// Before adds each change's previous value.
 	Before bool
 	// Snapshot first reads every live key as of From, in key order, and then
@@ -131,7 +136,11 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.Interval < 0 || o.Interval > change.MaxInterval {
+		return nil, &RefusedError{Message: fmt.Sprintf("the interval must be from 0s to %s, not %s", change.MaxInterval, o.Interval)}
+	}
 	req := &pb.FeedRequest{
+		IntervalMs:     uint32(o.Interval.Milliseconds()),
 		Version:        pb.FeedVersion,
 		Keys:           keys,
 		KeyOrder:       o.Order == KeyOrder,

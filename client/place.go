@@ -147,6 +147,14 @@ func (p *place) lineage() *lineage {
 	return l
 }
 
+// resumeAfter returns the last change above the checkpoint, which a node need not send again, or nothing.
+func (l *lineage) resumeAfter() (ts uint64, key []byte) {
+	if l.tally.keyOrder || l.inSnapshot || l.roll.active || l.tally.sum.Count == 0 {
+		return 0, nil
+	}
+	return uint64(l.last.TS()), l.last.Key()
+}
+
 // begin notes what vouches for a batch's rows. It must come before the first of them is given.
 func (p *place) begin(b Batch) { p.history = cmp.Or(b.History, p.history) }
 

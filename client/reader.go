@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -30,7 +32,8 @@ type Reader struct {
 	order       Order
 	relayed     bool // Then nobody asks for more than the checkpoint, and nothing else is remembered.
 	place       *place
-	batches     chan Batch
+	batches     chan *Batch
+	backlog     *backlog
 	err         error // Set before batches is closed.
 	cancel      context.CancelCauseFunc
 	done        chan struct{}
@@ -58,12 +61,16 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	req.AfterTs, req.AfterKey = at.lineage().resumeAfter()
 	ctx, cancel := context.WithCancelCause(ctx)
 	var relayed *relay
 	if o.Relay != nil {
 		relayed = &relay{hold: o.Relay, maxEarly: c.cfg.MaxEarlyChanges}
 	}
-	r := &Reader{order: o.Order, relayed: relayed != nil, place: at, batches: make(chan Batch, relayed.readAhead()), cancel: cancel, done: make(chan struct{})}
+	r := &Reader{order: o.Order, relayed: relayed != nil, place: at, batches: make(chan *Batch, relayed.readAhead()), cancel: cancel, done: make(chan struct{})}
+	if !r.relayed && !o.Sink { // Those two choose their own checkpoints.
+		r.batches, r.backlog = make(chan *Batch, mergeAheadBatches), &backlog{room: semaphore.NewWeighted(mergeAheadBytes)}
+	}
 	if o.Consumer != "" && !r.relayed && !o.Sink {
 		r.acks = acks{client: c, name: o.Consumer, until: o.Until, keepsOwnPlace: o.History != ""}
 		if c.acked.Delete(o.Consumer); o.From != nil {
@@ -138,15 +145,19 @@ func (r *Reader) Next(ctx context.Context) (Batch, error) {
 }
 
 func (r *Reader) receive(ctx context.Context) (Batch, error) {
-	select {
-	case b, ok := <-r.batches:
-		if !ok {
-			return Batch{}, r.err
+	for r.backlog.asked(); ; {
+		select {
+		case b, ok := <-r.batches:
+			if !ok {
+				return Batch{}, r.err
+			}
+			if r.backlog.take(b, r.place.inSnapshot || r.place.roll.active); !b.empty() {
+				r.place.begin(*b)
+				return *b, nil
+			}
+		case <-ctx.Done():
+			return Batch{}, causeOf(ctx)
 		}
-		r.place.begin(b)
-		return b, nil
-	case <-ctx.Done():
-		return Batch{}, causeOf(ctx)
 	}
 }
 
@@ -198,10 +209,12 @@ func (r *Reader) Nodes() []string { return *r.nodes.Load() }
 // Reconnects returns how often the Reader has lost its nodes.
 func (r *Reader) Reconnects() int { return int(r.reconnects.Load()) }
 
-// Close ends the feed.
+// Close ends the feed. It waits up to five seconds for the last [Reader.Ack] to
+// reach the cluster, and logs a failure. To be told of one, first call [Reader.Flush].
 func (r *Reader) Close() {
 	r.cancel(ErrClosed)
 	<-r.done
+	r.acks.close()
 }
 
 // A follower is the Reader's goroutine.
@@ -241,6 +254,7 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 		if l.inSnapshot {
 			f.req.SnapshotAfter = l.after
 		}
+		f.req.AfterTs, f.req.AfterKey = l.resumeAfter()
 		l.reconnected()
 		if conn, err = f.connect(ctx); err != nil {
 			return err
@@ -313,8 +327,11 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 		}
 		b.last, b.sinceCheckpoint = l.last, l.tally.sum
 		if !b.empty() {
+			if f.reader.backlog.add(ctx, &b) != nil {
+				return causeOf(ctx)
+			}
 			select {
-			case f.reader.batches <- b:
+			case f.reader.batches <- &b:
 			case <-ctx.Done():
 				return causeOf(ctx)
 			}

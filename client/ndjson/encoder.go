@@ -49,6 +49,11 @@ func Write(w io.Writer, b client.Batch) error {
 	if b.Progress != nil {
 		e.progress(*b.Progress, b.History)
 	}
+	if b.Skipped.Count > 0 {
+		e.text(`{"type":"skipped"`)
+		e.sum(b.Skipped)
+		e.text("}\n")
+	}
 	e.changes(client.Batch{Changes: b.Changes, Before: b.Before})
 	if b.Checkpoint != nil {
 		e.checkpoint(*b.Checkpoint)
@@ -123,15 +128,20 @@ func (e *encoder) checkpoint(c client.Checkpoint) {
 	e.number(`{"type":"checkpoint","ts":"`, uint64(c.TS))
 	e.text(`","time":"`)
 	e.buf = c.TS.Time().AppendFormat(e.buf, client.TimeLayout)
-	e.number(`","count":`, c.Count)
-	e.text(`,"digest":"`)
-	e.buf = hex.AppendEncode(e.buf, binary.BigEndian.AppendUint64(make([]byte, 0, 8), c.Digest))
 	e.text(`"`)
+	e.sum(c.Sum)
 	if c.Partial {
 		e.text(`,"partial":true`)
 	}
 	e.history(c.History)
 	e.text("}\n")
+}
+
+func (e *encoder) sum(s client.Sum) {
+	e.number(`,"count":`, s.Count)
+	e.text(`,"digest":"`)
+	e.buf = hex.AppendEncode(e.buf, binary.BigEndian.AppendUint64(make([]byte, 0, 8), s.Digest))
+	e.text(`"`)
 }
 
 func (e *encoder) heartbeat(h client.Heartbeat) {

@@ -251,7 +251,13 @@ type FeedRequest struct {
 	KnowsLoaded bool `protobuf:"varint,160,opt,name=knows_loaded,json=knowsLoaded,proto3" json:"knows_loaded,omitempty"`
 	// Without from, where the consumer begins if its name does not exist: "snapshot", "rolling", "now" or a timestamp.
 	// Set snapshot_only with it, and a node too old to know this field refuses the request, where it would otherwise begin now.
-	IfNew         string `protobuf:"bytes,44,opt,name=if_new,json=ifNew,proto3" json:"if_new,omitempty"`
+	IfNew string `protobuf:"bytes,44,opt,name=if_new,json=ifNew,proto3" json:"if_new,omitempty"`
+	// The least time between two checkpoints, up to a second. Changes do not wait for it.
+	IntervalMs uint32 `protobuf:"varint,45,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	// In commit order, with from and outside a snapshot: the last change that the reader has had above from.
+	// The changes up to there are summed in FeedBatch.skipped, and not sent. Checkpoints still cover them.
+	AfterTs       uint64 `protobuf:"varint,46,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
+	AfterKey      []byte `protobuf:"bytes,47,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +425,27 @@ func (x *FeedRequest) GetIfNew() string {
 	return ""
 }
 
+func (x *FeedRequest) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetAfterTs() uint64 {
+	if x != nil {
+		return x.AfterTs
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetAfterKey() []byte {
+	if x != nil {
+		return x.AfterKey
+	}
+	return nil
+}
+
 // A FeedBatch's parts are in the order of its fields.
 //
 // A block is a run of records, each after its length in 4 bytes. A record is
@@ -447,7 +474,9 @@ type FeedBatch struct {
 	LostRanges bool `protobuf:"varint,21,opt,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	// The history of from. It comes with from, and again with a snapshot's rows,
 	// for which it then vouches too.
-	History       string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
+	History string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
+	// In a batch of its own: some changes up to the request's after_key, which would have come here.
+	Skipped       *FeedSum `protobuf:"bytes,23,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +593,13 @@ func (x *FeedBatch) GetHistory() string {
 		return x.History
 	}
 	return ""
+}
+
+func (x *FeedBatch) GetSkipped() *FeedSum {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
 }
 
 // FeedProgress says how far a snapshot has come.
@@ -1855,7 +1891,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\x84\x05\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xdd\x05\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1877,11 +1913,15 @@ const file_feed_proto_rawDesc = "" +
 	"\arolling\x18* \x01(\bR\arolling\x12'\n" +
 	"\x0fsnapshot_resume\x18+ \x01(\tR\x0esnapshotResume\x12\"\n" +
 	"\fknows_loaded\x18\xa0\x01 \x01(\bR\vknowsLoaded\x12\x15\n" +
-	"\x06if_new\x18, \x01(\tR\x05ifNewB\a\n" +
+	"\x06if_new\x18, \x01(\tR\x05ifNew\x12\x1f\n" +
+	"\vinterval_ms\x18- \x01(\rR\n" +
+	"intervalMs\x12\x19\n" +
+	"\bafter_ts\x18. \x01(\x04R\aafterTs\x12\x1b\n" +
+	"\tafter_key\x18/ \x01(\fR\bafterKeyB\a\n" +
 	"\x05_fromB\b\n" +
 	"\x06_untilB\f\n" +
 	"\n" +
-	"_deletions\"\xb0\x03\n" +
+	"_deletions\"\xe1\x03\n" +
 	"\tFeedBatch\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x126\n" +
@@ -1897,7 +1937,8 @@ const file_feed_proto_rawDesc = "" +
 	"\bsnapshot\x18\x16 \x01(\bR\bsnapshot\x12\x1f\n" +
 	"\vlost_ranges\x18\x15 \x01(\bR\n" +
 	"lostRanges\x12\x18\n" +
-	"\ahistory\x18\x14 \x01(\tR\ahistoryB\a\n" +
+	"\ahistory\x18\x14 \x01(\tR\ahistory\x12/\n" +
+	"\askipped\x18\x17 \x01(\v2\x15.rangefeed.v1.FeedSumR\askippedB\a\n" +
 	"\x05_from\"\xa5\x01\n" +
 	"\fFeedProgress\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x1f\n" +
@@ -2073,45 +2114,46 @@ var file_feed_proto_depIdxs = []int32{
 	5,  // 4: rangefeed.v1.FeedBatch.progress:type_name -> rangefeed.v1.FeedProgress
 	8,  // 5: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
 	9,  // 6: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
-	7,  // 7: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
-	10, // 8: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
-	25, // 9: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
-	2,  // 10: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	1,  // 11: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
-	16, // 12: rangefeed.v1.FeedNowResponse.timelines:type_name -> rangefeed.v1.TimelineStart
-	2,  // 13: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	1,  // 14: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	26, // 15: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
-	20, // 16: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	3,  // 17: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	12, // 18: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	14, // 19: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	17, // 20: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	27, // 21: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
-	18, // 22: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	21, // 23: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	19, // 24: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	19, // 25: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	28, // 26: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	29, // 27: rangefeed.v1.Feed.SinkOrders:input_type -> rangefeed.v1.SinkOrdersRequest
-	30, // 28: rangefeed.v1.Feed.SaveSinkRecords:input_type -> rangefeed.v1.SaveSinkRecordsRequest
-	4,  // 29: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	13, // 30: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	15, // 31: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	7,  // 32: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	0,  // 33: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
-	20, // 34: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	22, // 35: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	20, // 36: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	23, // 37: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	31, // 38: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	32, // 39: rangefeed.v1.Feed.SinkOrders:output_type -> rangefeed.v1.SinkOrdersResponse
-	33, // 40: rangefeed.v1.Feed.SaveSinkRecords:output_type -> rangefeed.v1.CarriedSinkRecords
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 7: rangefeed.v1.FeedBatch.skipped:type_name -> rangefeed.v1.FeedSum
+	7,  // 8: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
+	10, // 9: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
+	25, // 10: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
+	2,  // 11: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 12: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
+	16, // 13: rangefeed.v1.FeedNowResponse.timelines:type_name -> rangefeed.v1.TimelineStart
+	2,  // 14: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 15: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	26, // 16: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
+	20, // 17: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	3,  // 18: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	12, // 19: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	14, // 20: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	17, // 21: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	27, // 22: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
+	18, // 23: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	21, // 24: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	19, // 25: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	19, // 26: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	28, // 27: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	29, // 28: rangefeed.v1.Feed.SinkOrders:input_type -> rangefeed.v1.SinkOrdersRequest
+	30, // 29: rangefeed.v1.Feed.SaveSinkRecords:input_type -> rangefeed.v1.SaveSinkRecordsRequest
+	4,  // 30: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	13, // 31: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	15, // 32: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	7,  // 33: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	0,  // 34: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
+	20, // 35: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	22, // 36: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	20, // 37: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	23, // 38: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	31, // 39: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	32, // 40: rangefeed.v1.Feed.SinkOrders:output_type -> rangefeed.v1.SinkOrdersResponse
+	33, // 41: rangefeed.v1.Feed.SaveSinkRecords:output_type -> rangefeed.v1.CarriedSinkRecords
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

@@ -9,7 +9,7 @@
 import asyncio
 import http.client
 import socket
-from collections.abc import AsyncIterator, Awaitable, Generator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Generator, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from ipaddress import ip_address
@@ -19,6 +19,7 @@ from urllib.parse import urlsplit
 import h11
 
 from . import calls
+from .acks import TaskAcks
 from .calls import Call, Key, Query, T, Timestamp
 from .core import READ_BYTES, BaseClient, BaseFeed
 from .errors import DeletionsDiffer, Refused
@@ -27,12 +28,18 @@ from .nodes import TRANSIENT, Nodes, Tries, failure, keep_alive
 
 __all__ = ["Client", "Feed"]
 
+_TURNS_FOR_A_READ = 4  # Of the event loop, in which a read of bytes that have arrived is sure to end.
+
 
 class Client(BaseClient["Feed"]):
     """Reads the feed without blocking the event loop. Await what `read` returns, or use it in `async with`."""
 
     def _feed(self, query: Query) -> "Feed":
         return Feed(self._nodes, query, self._max_early_changes)
+
+    async def _settle(self, name: str | None) -> None:
+        for feed in self._feeds_of(name):
+            await feed._background.settle()
 
     async def now(self) -> int:
         """Returns a fresh timestamp, above every commit acknowledged before the call."""
@@ -57,14 +64,17 @@ class Client(BaseClient["Feed"]):
 
     async def consumer(self, name: str) -> Consumer:
         """Raises Refused, with the code not_found, if there is none of that name."""
+        await self._settle(name)
         return await _call(self._nodes, calls.consumer(name))
 
     async def consumers(self) -> list[Consumer]:
+        await self._settle(None)
         return await _call(self._nodes, calls.consumers())
 
     async def delete_consumer(self, name: str) -> None:
         """After Unavailable, the deletion may still happen. Call again until it returns or raises not_found, and then it cannot."""
         await _call(self._nodes, calls.now())  # This finds a node that serves.
+        await self._settle(name)  # A later acknowledgement would create the name again.
         await _call(self._nodes, calls.delete_consumer(name))
         self._snapshots.pop(name, None)
 
@@ -80,6 +90,8 @@ class Feed(BaseFeed):
         super().__init__(nodes, query, max_early_changes)
         self._connection: _Connection | None = None
         self._advancing: asyncio.Task[None] | None = None
+        self._reading: asyncio.Task[bytes] | None = None
+        self._background: TaskAcks = TaskAcks(str(query.get("consumer")), partial(_call, nodes))
 
     def __await__(self) -> Generator[Any, None, "Feed"]:
         return self.__aenter__().__await__()
@@ -95,9 +107,16 @@ class Feed(BaseFeed):
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        await self.aclose()
+
+    async def aclose(self) -> None:
+        """Ends the feed. It waits up to five seconds for the last `ack` to reach the cluster, and logs a failure."""
         self.close()
+        await self._background.settle()
 
     def close(self) -> None:
+        """Ends the feed. The last `ack` is sent only if the event loop goes on, so prefer `aclose`."""
+        self._background.close()
         super().close()
         if self._advancing is not None:
             self._advancing.cancel()
@@ -137,18 +156,27 @@ class Feed(BaseFeed):
         """Acknowledges `checkpoint` as the feed's consumer. See `rangefeed.Feed.ack`."""
         if (call := self._ack_due(all_done)) is not None:
             ts, changes = self.checkpoint, self._unacknowledged
-            self._acknowledged(await _call(self._tries.nodes, call), ts, changes)
+            await self._background.put(call, self._ack_must_wait())
+            self._acknowledged(ts, changes)
+
+    async def flush(self) -> None:
+        """Waits until the cluster has recorded the last checkpoint that `ack` has chosen to send."""
+        await self._background.settle()
+        self._background.check()
 
     async def _take(self) -> Event | None:
         """Returns the next event, or None once the feed is over."""
         try:
             while (event := self._next_event()) is None and not self._over:
-                await self._wait()
+                if self._merger.held is None:
+                    await self._wait()
+                else:
+                    self._merger.looked(await self._look())
         except Exception:
             self._give_up()
             raise
         if event is None:
-            self.close()
+            await self.aclose()
         return event
 
     async def _wait(self) -> None:
@@ -168,18 +196,36 @@ class Feed(BaseFeed):
         """Makes one try to connect, or to receive."""
         try:
             if self._connected and self._connection is not None:
-                self._receive(await _within(self._tries.silence, self._connection.read()))
+                reading, self._reading = self._reading or self._connection.read(), None
+                self._receive(await _within(self._tries.silence, reading))
                 return
             self._disconnect()
             await asyncio.sleep(self._tries.pause)
             self._connection = _Connection(self._tries)
-            self._accepted(await _within(self._tries.silence, self._connection.request("GET", self._path())))
+            self._accepted(await _within(self._tries.silence, self._connection.request("GET", self._path(), headers=self._headers())))
         except DeletionsDiffer as error:
             self._recount(error.deletions)
         except TRANSIENT as error:
             self._hang_up(error)
 
+    async def _look(self) -> bool:
+        """Receives some of what has already arrived, if there is any. Any other read, or its failure, is left for `_advance`."""
+        if self._connection is None:
+            return False
+        reading = self._reading = self._reading or asyncio.create_task(self._connection.read())
+        for _ in range(_TURNS_FOR_A_READ):
+            if not reading.done():
+                await asyncio.sleep(0)
+        if not reading.done() or reading.cancelled() or reading.exception() is not None or not reading.result():
+            return False
+        self._reading = None
+        self._receive(reading.result())
+        return True
+
     def _disconnect(self) -> None:
+        if self._reading is not None:
+            self._reading.cancel()
+            self._reading = None
         if self._connection is not None:
             self._connection.close()
 
@@ -206,30 +252,31 @@ class _Connection:
         self._tries, self._address, self._tls = tries, tries.address, tries.nodes.tls()
         self._http = h11.Connection(h11.CLIENT)
         self._writer: asyncio.StreamWriter | None = None
+        self._ended = False  # The reply's body.
 
-    async def request(self, method: str, path: str, body: bytes = b"") -> dict[str, str]:
+    async def request(self, method: str, path: str, body: bytes = b"", headers: Mapping[str, str] | None = None) -> dict[str, str]:
         """Returns the headers of a 200 reply."""
-        status, headers = await self._exchange(method, path, body, "close")
+        status, answered = await self._exchange(method, path, body, {"Connection": "close", **(headers or {})})
         if status != 200:
             raise failure(status, await self.read_all())
-        return headers
+        return answered
 
     async def greet(self) -> str | None:
         """Returns which node the connection has led to."""
-        _, headers = await self._exchange("GET", calls.HEALTH, b"", "keep-alive")
+        _, headers = await self._exchange("GET", calls.HEALTH, b"", {"Connection": "keep-alive"})
         await self.read_all()
         if self._http.their_state is not h11.DONE:  # The other end keeps no connection open.
             self.close()
             self._writer = None
-        self._http = h11.Connection(h11.CLIENT)
+        self._http, self._ended = h11.Connection(h11.CLIENT), False
         return headers.get(calls.NODE_HEADER)
 
-    async def _exchange(self, method: str, path: str, body: bytes, afterwards: str) -> tuple[int, dict[str, str]]:
+    async def _exchange(self, method: str, path: str, body: bytes, more_headers: Mapping[str, str]) -> tuple[int, dict[str, str]]:
         if self._writer is None:
             self._reader, self._writer = await self._dial()
             if (stream := self._writer.get_extra_info("socket")) is not None:
                 keep_alive(stream)
-        headers = [("Host", self._address), ("Connection", afterwards), ("Content-Length", str(len(body)))]
+        headers = [("Host", self._address), *more_headers.items(), ("Content-Length", str(len(body)))]
         self._writer.write(self._http.send(h11.Request(method=method, target=path, headers=headers)) + body)
         reply = await self._event()
         while not isinstance(reply, h11.Response):
@@ -249,8 +296,17 @@ class _Connection:
 
     async def read(self) -> bytes:
         """Returns some of the reply's body, or nothing at its end."""
-        event = await self._event()
-        return bytes(event.data) if isinstance(event, h11.Data) else b""
+        if self._ended:
+            return b""
+        chunks, event = [], await self._event()
+        while isinstance(event, h11.Data):
+            chunks.append(event.data)
+            try:
+                event = self._http.next_event()
+            except h11.RemoteProtocolError:  # The next call finds that again.
+                event = h11.NEED_DATA
+        self._ended = event is not h11.NEED_DATA
+        return b"".join(chunks)
 
     async def read_all(self) -> bytes:
         body = b""

@@ -45,6 +45,14 @@ class Lineage:
         self._repeats = set(self.early)
         self._carried, self._repeated = list(self._handed), list(self._promised)
 
+    def resume_after(self) -> tuple[int, bytes] | None:
+        """Returns the last change above the checkpoint, which a node need not send again."""
+        return None if self._key_order or self.in_snapshot or self.roll.active or not self._handed[0] else self._last
+
+    def skipped(self, count: int, digest: int) -> None:
+        """Takes the sum of some changes that the node has not sent again."""
+        _add(self._repeated, count, digest)
+
     def accept(self, event: Event) -> Event | None:
         """Returns what to hand out for an event that has arrived."""
         match event:

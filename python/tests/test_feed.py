@@ -17,6 +17,7 @@ from unittest import mock
 from urllib.parse import parse_qs, parse_qsl, urlsplit
 
 from rangefeed import BrokenFeed, Change, Checkpoint, Client, DataLost, HistoryDiverged, Loss, Refused, ResumeTooOld, Row, Sum, Transaction, Unavailable, aio
+from rangefeed.core import BaseFeed
 
 logging.getLogger("rangefeed").disabled = True
 
@@ -53,7 +54,8 @@ class FeedTest(unittest.TestCase):
         paths: list[str] = []
         hung: list[str] = []
         bodies: list[Any] = []
-        self.queries, self.paths, self.bodies = queries, paths, bodies
+        afters: list[str | None] = []
+        self.queries, self.paths, self.bodies, self.afters = queries, paths, bodies, afters
 
         class Node(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
@@ -66,6 +68,7 @@ class FeedTest(unittest.TestCase):
                         done.wait()
                     return
                 paths.append(self.path)
+                afters.append(self.headers["Rangefeed-After"])
                 queries.append(dict(parse_qsl(urlsplit(self.path).query)))
                 events = script.pop(0) if script else []
                 if events and isinstance(events[0], float):
@@ -104,6 +107,40 @@ class FeedTest(unittest.TestCase):
         client = self.serve([A, B, b'{"type":"cha'], [A, checkpoint(12, A), B, {"type": "new"}, C, checkpoint(14, B, C), END])
         self.assertEqual(list(client.read()), [A, B, C, checkpoint(14, A, B, C)])
         self.assertEqual(self.queries[1]["from"], "10")
+
+    def test_a_stream_resumes_inside_a_transaction_and_still_notices_a_restore(self) -> None:
+        def skipped(*changes: Change) -> dict[str, Any]:
+            return {"type": "skipped", "count": len(changes), "digest": f"{checkpoint(0, *changes).digest:016x}"}
+
+        client = self.serve([A, B], [skipped(A), checkpoint(12, A), skipped(B), C, checkpoint(14, B, C), END])
+        self.assertEqual(list(client.read()), [A, B, C, checkpoint(14, A, B, C)])
+        self.assertEqual(self.afters, [None, "13 Yg=="])
+        got: list[Change] = []
+        with self.assertRaises(HistoryDiverged):
+            got.extend(self.serve([A, B], [skipped(B), C, checkpoint(14, B, C), END]).read().changes())
+        self.assertEqual(got, [A, B])
+
+    def test_a_slow_program_gets_the_checkpoints_that_have_arrived_as_one(self) -> None:
+        events = [checkpoint(11, A), checkpoint(12), B, C, checkpoint(13, B, C), checkpoint(14), END]
+        feed, got = self.serve([b"".join(encode(event).replace(b": ", b":") for event in (A, *events))]).read(), []
+        with mock.patch("rangefeed.merging.time") as clock:
+            clock.monotonic.return_value = 0.0
+            for event in feed:
+                got.append((event, feed.checkpoint))
+                clock.monotonic.return_value += 0.02 * isinstance(event, Checkpoint)
+        self.assertEqual(got, [(A, 10), (checkpoint(11, A), 11), (B, 11), (C, 11), (checkpoint(14, B, C), 14)])
+
+    @mock.patch("rangefeed.acks.REST", 3600)
+    def test_acknowledgements_go_in_the_background_and_the_last_on_closing(self) -> None:
+        consumer = {"name": "c", "ts": "11", "lag_seconds": 0, "hold_left_seconds": 0}
+        changes = [Change(ts, b"k", b"v") for ts in range(11, 31)]
+        feed = self.serve([event for c in changes for event in (c, checkpoint(c.ts, c))] + [END], *[[consumer]] * 20).read(consumer="c")
+        for passed in feed.checkpoints():
+            if passed.ts <= 25:
+                feed.ack()
+        sent = [int(body["ts"]) for body in self.bodies]
+        self.assertEqual((sent[0], sent[-1]), (11, 25))
+        self.assertLessEqual(len(sent), 3)
 
     def test_key_order_drops_repeats_in_any_order(self) -> None:
         client = self.serve([C, A, checkpoint(12, A)], [B, C, checkpoint(14, B, C), END])
@@ -196,9 +233,11 @@ class FeedTest(unittest.TestCase):
         requests = []
         for _ in feed.checkpoints():
             feed.ack()
+            feed.flush()
             requests.append(len(self.paths))
         self.assertEqual((requests, self.paths[1]), ([2, 2, 3, 3, 3, 4, 4, 5], "/v1/consumers/c/ack"))
 
+    @mock.patch.object(BaseFeed, "_ack_must_wait", lambda _: True)  # Otherwise only the latest of them would be sent.
     def test_a_loop_that_hides_checkpoints_acknowledges_them_only_once_the_program_is_done(self) -> None:
         consumer = {"name": "c", "ts": "11", "lag_seconds": 40, "hold_left_seconds": 60}
         later, half_hold = 13 + (5000 << 18), 11 + (50_000 << 18)

@@ -50,6 +50,8 @@ type Request struct {
 	// Confirmed keeps the cursor to what the stores have applied, though the join may have taken the log further.
 	// It is for ByCommit only.
 	Confirmed bool
+	// Quiet says that the reader is in no hurry for checkpoints that cover no change.
+	Quiet bool
 }
 
 // MaxBatchBytes bounds a batch's changes, unless it holds a single larger one. A

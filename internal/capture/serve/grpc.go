@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -72,6 +73,8 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 		earlierClient:  !m.GetKnowsLoaded(),
 		deletions:      m.Deletions,
 		acceptLoss:     m.GetAcceptLoss(),
+		interval:       time.Duration(m.GetIntervalMs()) * time.Millisecond,
+		after:          change.Position{TS: timestamp.TS(m.GetAfterTs()), Key: m.GetAfterKey()},
 		forMerge:       len(metadata.ValueFromIncomingContext(stream.Context(), forMergeKey)) > 0,
 		shard:          m.GetShard().Decode(),
 		remote:         remoteOf(stream.Context()),
@@ -119,6 +122,9 @@ func (w grpcWire) send(b client.Batch) error {
 		b = rest
 	}
 	m := &pb.FeedBatch{Rows: b.Rows, History: b.History, Changes: b.Changes, Before: b.Before}
+	if b.Skipped.Count > 0 {
+		m.Skipped = pb.NewFeedSum(b.Skipped)
+	}
 	if p := b.Progress; p != nil {
 		m.Progress = &pb.FeedProgress{After: p.After, RangesDone: p.RangesDone, Ranges: p.Ranges, Resume: p.Resume, Rows: p.Rows, Fraction: p.Fraction}
 	}

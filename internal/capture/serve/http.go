@@ -65,6 +65,7 @@ func parseQuery(r *http.Request) (request, error) {
 	if req.deletions = deletionsOf(p); req.deletions != nil && req.consumer == "" {
 		p.Fail("deletions needs a consumer")
 	}
+	req.interval, req.after = intervalOf(r, p, req.consumer != ""), afterOf(r, p)
 	switch order, given := p.String("order"); {
 	case order == "key":
 		req.Order = cursor.ByKey

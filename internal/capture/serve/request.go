@@ -43,6 +43,8 @@ type request struct {
 	sink           bool
 	deletions      *uint64
 	acceptLoss     []string
+	interval       time.Duration   // The least between two checkpoints.
+	after          change.Position // The last change that the reader has had, if that lies above From.
 	// earlierClient is a Go client that parses histories to merge shards, and would refuse a loaded one.
 	earlierClient bool
 	// forEvidence is for a count that goes into a position, and so may overlap any loss.
@@ -114,6 +116,10 @@ func (r *request) check() error {
 		return httpapi.BadRequest("a rolling snapshot's rows come in no order, so snapshot_after needs the last progress's resume as snapshot_resume")
 	case len(r.snapshotResume) > maxResumeBytes:
 		return errDamagedResume
+	case r.interval < 0 || r.interval > change.MaxInterval:
+		return httpapi.BadRequest("interval must be from 0s to %s, not %s; to save your place less often, pass over some checkpoints", change.MaxInterval, r.interval)
+	case r.after.TS != 0 && (!r.hasFrom || r.snapshot || r.Order == cursor.ByKey || !r.after.Inside()):
+		return httpapi.BadRequest("resuming after a change needs its key, and the last checkpoint as from; it excludes a snapshot and order=key")
 	case r.kept && r.shard.Of != 0:
 		return httpapi.BadRequest("kept counts the stores' changes, so it excludes shard")
 	case r.ifNew.given() && r.consumer == "":

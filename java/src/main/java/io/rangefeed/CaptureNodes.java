@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -49,7 +50,11 @@ final class CaptureNodes {
   }
 
   /** A POST, or a GET if the body is null. */
-  record Request(String path, String body) {}
+  record Request(String path, String body, Map<String, String> headers) {
+    Request(String path, String body) {
+      this(path, body, Map.of());
+    }
+  }
 
   /**
    * Asks the present node, and returns its 200. The request is made from its consumer's count of deletions, which makes
@@ -79,6 +84,7 @@ final class CaptureNodes {
     connection.setReadTimeout(timeoutMs);
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Connection", "close");
+    request.headers.forEach(connection::setRequestProperty);
     if (request.body != null) {
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);

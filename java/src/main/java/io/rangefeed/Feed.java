@@ -119,6 +119,14 @@ public final class Feed implements AutoCloseable {
       return set("before", "true");
     }
 
+    /**
+     * Asks for at least this long between two checkpoints, up to a second. It is not needed to keep up:
+     * a program that is slower than the checkpoints gets those that have arrived meanwhile as one.
+     */
+    public Builder interval(Duration time) {
+      return set("interval", time.toMillis() + "ms");
+    }
+
     /** Goes on across the declared losses with these ids. */
     public Builder acceptLoss(String... ids) {
       return set("accept_loss", String.join(",", ids));
@@ -136,7 +144,12 @@ public final class Feed implements AutoCloseable {
         Addresses.withoutUnderscores(addresses, "Java's TLS");
       }
       Feed feed = new Feed(new CaptureNodes(addresses, certs, giveUpMs), new LinkedHashMap<>(query));
-      feed.connect();
+      try {
+        feed.connect();
+      } catch (InterruptedException stopped) {
+        feed.close();
+        throw stopped;
+      }
       return feed;
     }
   }
@@ -148,6 +161,8 @@ public final class Feed implements AutoCloseable {
 
   private final CaptureNodes nodes;
   private final Map<String, List<String>> query;
+  private final Acks acks;
+  private final Merger merger = new Merger();
   /** Null between connections. */
   private Lines lines;
 
@@ -162,6 +177,7 @@ public final class Feed implements AutoCloseable {
   private Feed(CaptureNodes nodes, Map<String, List<String>> query) {
     this.nodes = nodes;
     this.query = query;
+    acks = new Acks("/v1/consumers/" + escape(query.getOrDefault("consumer", List.of("")).get(0)) + "/ack");
   }
 
   /** Takes the capture nodes as host:port, with commas between them, in order of preference. */
@@ -176,6 +192,7 @@ public final class Feed implements AutoCloseable {
     }
     try {
       Event event = null;
+      merger.asked();
       while (event == null && !over) {
         if (Thread.interrupted()) {
           throw new InterruptedException();
@@ -205,12 +222,15 @@ public final class Feed implements AutoCloseable {
 
   /**
    * Acknowledges {@link #position} as the feed's consumer. Call it at every checkpoint, once the changes before it have had their effect.
+   * It waits for the cluster only the first time, and at the feed's end. Otherwise the latest position is sent in the background,
+   * about once a second and on closing, and a later call throws any failure.
    * Checkpoints that cover no change are sent only every few seconds, and at the feed's end. Amid a snapshot nothing is sent.
    */
   public void ack() throws FeedException, InterruptedException {
     if (!query.containsKey("consumer")) {
       throw new IllegalStateException("only a feed with a consumer can acknowledge");
     }
+    acks.check();
     if (position == null) {
       return;
     }
@@ -219,29 +239,26 @@ public final class Feed implements AutoCloseable {
     if (unacknowledgedChanges == 0 && position.ts() - acknowledgedTs < due) {
       return;
     }
-    String path = "/v1/consumers/" + escape(query.get("consumer").get(0)) + "/ack";
-    JsonObject body = new JsonObject();
-    body.addProperty("ts", ts);
-    body.addProperty("history", position.history());
-    for (CaptureNodes tried = nodes.fork(); ; ) {
-      try {
-        tried.send(deletions -> {
-          body.addProperty("deletions", deletions);
-          return new CaptureNodes.Request(path, body.toString());
-        }).close();
-        break;
-      } catch (IOException failure) {
-        tried.failed(failure);
-      }
+    acks.put(position, nodes.fork());
+    if (acknowledgedTs == 0 || due == 1 || over) {
+      flush();
     }
     acknowledgedTs = position.ts();
     unacknowledgedChanges = 0;
   }
 
+  /** Waits until the cluster has recorded the last position that {@link #ack} has chosen to send. */
+  public void flush() throws FeedException, InterruptedException {
+    acks.settle(Long.MAX_VALUE);
+    acks.check();
+  }
+
+  /** Ends the feed. It waits up to five seconds for the last acknowledgement to reach the cluster, and logs a failure. */
   @Override
   public void close() {
     over = true;
     disconnect();
+    acks.close();
   }
 
   private void connect() throws FeedException, InterruptedException {
@@ -259,8 +276,8 @@ public final class Feed implements AutoCloseable {
     }
   }
 
-  private void begin() throws IOException {
-    lines.fill();
+  private void begin() throws IOException, InterruptedException {
+    lines.awaitBody();
     Position start = new Position(Long.parseLong(lines.header("Rangefeed-From")), lines.header("Rangefeed-History"));
     lineage = new Lineage(start, query.containsKey("snapshot") || lines.has("Rangefeed-Snapshot"));
     query.remove("if_new");
@@ -269,7 +286,12 @@ public final class Feed implements AutoCloseable {
 
   private CaptureNodes.Request request(long deletions) {
     Map<String, List<String>> now = new LinkedHashMap<>(query);
+    Map<String, String> headers = new LinkedHashMap<>(Map.of("Rangefeed-Merges-Checkpoints", "true"));
     if (lineage != null) {
+      Change after = lineage.resumeAfter();
+      if (after != null) {
+        headers.put("Rangefeed-After", after.ts() + " " + base64(after.key()));
+      }
       now.put("from", List.of(Long.toString(lineage.resume.ts())));
       now.put("history", List.of(lineage.resume.history()));
       now.put("snapshot", List.of(Boolean.toString(lineage.inSnapshot)));
@@ -282,7 +304,7 @@ public final class Feed implements AutoCloseable {
     }
     return new CaptureNodes.Request(now.entrySet().stream()
         .flatMap(entry -> entry.getValue().stream().map(value -> entry.getKey() + "=" + escape(value)))
-        .collect(Collectors.joining("&", "/v1/feed?", "")), null);
+        .collect(Collectors.joining("&", "/v1/feed?", "")), null, headers);
   }
 
   private void leave(IOException failure) throws FeedException, InterruptedException {
@@ -299,7 +321,8 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Returns what to hand out for a line, or null. */
-  private Event accept(String text) throws FeedException, IOException {
+  private Event accept(byte[] raw) throws FeedException, IOException {
+    String text = new String(raw, StandardCharsets.UTF_8);
     try {
       JsonObject line = JsonParser.parseString(text).getAsJsonObject();
       nodes.served();
@@ -313,12 +336,13 @@ public final class Feed implements AutoCloseable {
           advanced();
           Position at = new Position(line.get("ts").getAsLong(), line.get("history").getAsString());
           Checkpoint whole = lineage.accept(new Checkpoint(at, line.get("count").getAsLong(), Long.parseUnsignedLong(line.get("digest").getAsString(), 16)));
-          if (whole != null) {
+          if (whole != null && (whole = merger.pass(whole, position != null && lines.checkpointAhead())) != null) {
             position = at;
             unacknowledgedChanges += whole.count();
           }
           return whole;
         }
+        case "skipped" -> lineage.skipped(line.get("count").getAsLong(), Long.parseUnsignedLong(line.get("digest").getAsString(), 16));
         case "row" -> {
           advanced();
           return lineage.accept(new Row(bytes(line, "key"), bytes(line, "value")));

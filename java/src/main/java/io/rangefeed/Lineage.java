@@ -50,6 +50,16 @@ final class Lineage {
     repeated = promised;
   }
 
+  /** Returns the last change above the checkpoint, which a node need not send again, or null. */
+  Change resumeAfter() {
+    return handed.count == 0 ? null : last;
+  }
+
+  /** Takes the sum of some changes that the node has not sent again. */
+  void skipped(long count, long digest) {
+    repeated = repeated.plus(count, digest);
+  }
+
   Row accept(Row row) throws FeedException {
     if (!inSnapshot || Cluster.ORDER.compare(row.key(), lastRow) <= 0) {
       throw broken("the row " + row.key().toStringUtf8() + " is out of place");

@@ -1,18 +1,37 @@
 package io.rangefeed;
 
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
-/** The body of a reply, line by line. Unlike a BufferedReader, it never gives a line that was cut short. */
+/**
+ * The body of a reply, line by line. Unlike a BufferedReader, it never gives a line that was cut short.
+ * A thread reads ahead, since under TLS nothing else can tell how many checkpoints have arrived.
+ */
 final class Lines implements AutoCloseable {
+  private static final int READ_BYTES = 64 << 10, AHEAD_BYTES = 2 << 20;
+  private static final byte[] CHECKPOINT = "{\"type\":\"checkpoint\"".getBytes(StandardCharsets.US_ASCII);
+
   private final HttpURLConnection reply;
   private final InputStream body;
-  private final byte[] buffer = new byte[64 << 10];
-  private int at, filled;
+  private boolean reading;
+  /** Lines that have been taken from ahead, so that each needs no lock. */
+  private final ArrayDeque<byte[]> taken = new ArrayDeque<>();
+
+  private long checkpointsGiven;
+  private volatile long checkpointsArrived;
+
+  // These are guarded by this.
+  private final List<byte[]> ahead = new ArrayList<>();
+  private int aheadBytes;
+  private boolean begun, closed;
+  private IOException failure;
 
   Lines(HttpURLConnection reply) throws IOException {
     this.reply = reply;
@@ -32,33 +51,115 @@ final class Lines implements AutoCloseable {
   }
 
   /** Waits for some of the body. Only that shows that the headers were not cut short. */
-  void fill() throws IOException {
-    if (at == filled) {
-      int count = body.read(buffer);
-      if (count < 0) {
-        throw new EOFException("the stream closed before the feed's end");
-      }
-      at = 0;
-      filled = count;
+  synchronized void awaitBody() throws IOException, InterruptedException {
+    while (!begun) {
+      awaitReader();
     }
   }
 
-  String next() throws IOException {
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    do {
-      fill();
-      int first = at;
-      while (at < filled && buffer[at] != '\n') {
-        at++;
-      }
-      line.write(buffer, first, at - first);
-    } while (at == filled);
-    at++;
-    return line.toString(StandardCharsets.UTF_8);
+  byte[] next() throws IOException, InterruptedException {
+    if (taken.isEmpty()) {
+      take();
+    }
+    byte[] line = taken.remove();
+    checkpointsGiven += isCheckpoint(line) ? 1 : 0;
+    return line;
   }
 
+  /** Reports whether a checkpoint is among the lines that have arrived and have not been given. */
+  boolean checkpointAhead() {
+    return checkpointsArrived > checkpointsGiven;
+  }
+
+  private synchronized void take() throws IOException, InterruptedException {
+    while (ahead.isEmpty()) {
+      awaitReader();
+    }
+    taken.addAll(ahead);
+    ahead.clear();
+    aheadBytes = 0;
+    notifyAll();
+  }
+
+  private void awaitReader() throws IOException, InterruptedException {
+    if (failure != null) {
+      throw failure;
+    }
+    if (!reading) {
+      reading = true;
+      Thread reader = new Thread(this::read, "rangefeed-feed");
+      reader.setDaemon(true);
+      reader.start();
+    }
+    wait();
+  }
+
+  private void read() {
+    IOException end = new EOFException("the stream closed before the feed's end");
+    try {
+      byte[] buffer = new byte[READ_BYTES];
+      for (int filled = 0, count; (count = body.read(buffer, filled, buffer.length - filled)) >= 0; ) {
+        List<byte[]> whole = new ArrayList<>();
+        int first = 0;
+        for (int at = filled; at < filled + count; at++) {
+          if (buffer[at] == '\n') {
+            whole.add(Arrays.copyOfRange(buffer, first, at));
+            first = at + 1;
+          }
+        }
+        filled += count - first;
+        if (first > 0) {
+          System.arraycopy(buffer, first, buffer, 0, filled);
+        } else if (filled == buffer.length) {
+          buffer = Arrays.copyOf(buffer, 2 * filled);
+        }
+        if (!offer(whole, first)) {
+          return;
+        }
+      }
+    } catch (IOException broken) {
+      end = broken;
+    } catch (InterruptedException | RuntimeException unexpected) {
+      end = new IOException(unexpected);
+    } finally {
+      synchronized (this) {
+        failure = end;
+        notifyAll();
+        while (!closed) { // The headers may still be wanted.
+          try {
+            wait();
+          } catch (InterruptedException ignored) {
+            break;
+          }
+        }
+      }
+      reply.disconnect();
+    }
+  }
+
+  private synchronized boolean offer(List<byte[]> whole, int bytes) throws InterruptedException {
+    begun = true;
+    ahead.addAll(whole);
+    aheadBytes += bytes;
+    checkpointsArrived += whole.stream().filter(Lines::isCheckpoint).count();
+    notifyAll();
+    while (aheadBytes >= AHEAD_BYTES && !closed) {
+      wait();
+    }
+    return !closed;
+  }
+
+  private static boolean isCheckpoint(byte[] line) {
+    return Arrays.equals(line, 0, Math.min(line.length, CHECKPOINT.length), CHECKPOINT, 0, CHECKPOINT.length);
+  }
+
+  /** The reading thread hangs up by itself at its next line, since a disconnect from here would wait for that. */
   @Override
-  public void close() {
-    reply.disconnect();
+  public synchronized void close() {
+    closed = true;
+    notifyAll();
+    if (!reading) {
+      reply.disconnect();
+    }
   }
 }
