@@ -36,6 +36,7 @@ type cursor struct {
 	resolved timestamp.TS // The checkpoint of req.Keys, as last polled.
 	replay   replay
 	early    *early // Nil for ByCommit.
+	sieve    sieve  // Used only if it is filtered.
 
 	buf    []byte
 	own    []byte // Set aside while buf is one of the source's wide ones.
@@ -49,10 +50,15 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		if c.checkpoint >= c.req.Until {
 			return Batch{}, io.EOF
 		}
-		c.member.Ask()
 		// The signals are taken first, so that none is missed after the step.
-		sealed := c.shard.Sealed()
-		var arrived <-chan struct{}
+		var sealed, arrived <-chan struct{}
+		following := c.sieve.following
+		if following {
+			sealed = c.sieve.inbox.wake
+		} else {
+			c.member.Ask()
+			sealed = c.shard.Sealed()
+		}
 		if c.early != nil {
 			arrived = c.shard.Arrived()
 		}
@@ -63,7 +69,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		if err := ctx.Err(); err != nil {
 			return Batch{}, err
 		}
-		if more {
+		if more || following != c.sieve.following {
 			continue
 		}
 		if c.replay.slice != nil {
@@ -75,7 +81,9 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		case <-c.replay.ready():
 		case <-c.polled():
 			c.poll.Reset(c.pollTime())
-			c.lookAtFrontier()
+			if c.lookAtFrontier(); c.gainsLittle() {
+				c.resolved = 0
+			}
 		case <-ctx.Done():
 			return Batch{}, ctx.Err()
 		}
@@ -84,7 +92,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 }
 
 func (c *cursor) polled() <-chan time.Time {
-	if !c.limited && c.early == nil || c.replay.slice != nil {
+	if !c.limited && c.early == nil && !c.sieve.following || c.replay.slice != nil {
 		return nil
 	}
 	if c.poll == nil {
@@ -94,7 +102,12 @@ func (c *cursor) polled() <-chan time.Time {
 }
 
 // pollTime is longer in a crowd, since each poll may yield a checkpoint besides those of the seals.
-func (c *cursor) pollTime() time.Duration { return max(pollInterval, 2*c.shard.Crowd().Rest()) }
+func (c *cursor) pollTime() time.Duration {
+	if c.sieve.following {
+		return c.followerPollTime()
+	}
+	return max(pollInterval, 2*c.shard.Crowd().Rest())
+}
 
 func (c *cursor) lookAtFrontier() {
 	c.resolved = c.source.Oldest(c.req.Keys).Resolved
@@ -108,6 +121,15 @@ func (c *cursor) lookAtFrontier() {
 func (c *cursor) step() (batch Batch, more bool) {
 	if c.replay.slice != nil {
 		return c.readSlice()
+	}
+	if c.filtered {
+		if !c.sieve.following && !c.sieve.broad && c.at.Complete() < c.shard.Head().Add(-pollInterval) {
+			c.source.sifting <- struct{}{}
+			defer func() { <-c.source.sifting }()
+		}
+		if batch, more, done := c.sift(); done {
+			return batch, more
+		}
 	}
 	r := c.shard.ReadLog(c.at.Complete(), c.offset, c.buf)
 	if r.AtEnd || r.GapEnd != 0 {
@@ -229,6 +251,7 @@ func (c *cursor) take(changes change.Block, through change.Position) Batch {
 			continue
 		}
 		c.sum.Add(r)
+		c.sieve.wantedBytes += r.Size()
 		if c.early == nil || !c.early.delivered(r) {
 			out = out.AppendRecord(r)
 		}
@@ -269,6 +292,7 @@ func (c *cursor) Close() {
 	}
 	c.closed, c.err = true, io.ErrClosedPipe
 	c.replay.endSlice()
+	c.leaveRouter()
 	c.leaveSpools()
 	c.narrow()
 	if c.poll != nil {

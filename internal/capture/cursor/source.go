@@ -2,6 +2,7 @@ package cursor
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,11 @@ type Config struct {
 type Source struct {
 	cfg Config
 
+	router *router
+	// sifting is a place for each narrow cursor that may read behind the log's end at once.
+	// A thousand that go back together then leave cores for the stores' streams, and for the other readers.
+	sifting chan struct{}
+
 	wide          chan []byte // The idle buffers for WideCursors, nil until first used.
 	replayMemory  turns
 	spoolTurn     turns // To fill a spool.
@@ -69,6 +75,7 @@ type Source struct {
 // NewSource returns a Source.
 func NewSource(cfg Config) *Source {
 	s := &Source{cfg: cfg, wide: make(chan []byte, cfg.WideCursors), replayMemory: turns{free: cfg.ReplayBytes}, spoolTurn: turns{free: 1}}
+	s.router, s.sifting = newRouter(cfg.Shard), make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	for range cfg.WideCursors {
 		s.wide <- nil
 	}

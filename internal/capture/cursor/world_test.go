@@ -310,6 +310,9 @@ func (r *reader) next() bool {
 	c := r.Cursor.(*cursor)
 	c.lookAtFrontier()
 	for c.err == nil && c.checkpoint < c.req.Until {
+		for more := true; more; {
+			_, more = c.source.router.pass() // In place of waiting for the router's goroutine.
+		}
 		batch, more := c.step()
 		switch {
 		case len(batch.Changes) > 0 || batch.Checkpoint != 0:

@@ -53,7 +53,7 @@ func (l *Log) cutOldest(horizon, next timestamp.TS) (kept bool, err error) {
 	if l.fileBase == s.base {
 		err = l.closeFile() // An open file would keep its blocks.
 	}
-	return rest != nil, errors.Join(err, l.remove(l.path(s.base)))
+	return rest != nil, errors.Join(err, l.removeFiles(s))
 }
 
 // replaceOldest puts the rest of the oldest segment in its place, or nothing if that is nil.
@@ -62,7 +62,7 @@ func (l *Log) replaceOldest(rest *segment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.segments[0]
-	l.stats.Bytes -= old.bytes
+	l.stats.Bytes -= old.bytes + old.indexBytes()
 	if rest == nil {
 		l.segments = l.segments[1:]
 		return
@@ -85,6 +85,7 @@ func (l *Log) copyAbove(s *segment, horizon timestamp.TS) (*segment, error) {
 		return nil, nil //nolint:nilerr // As for any other part that cannot be read, the stores make up for it.
 	}
 	rest := *s
+	rest.index, rest.indexTried = nil, false
 	for at, passed := s.base, false; !passed; {
 		f, err := decodeFrame(frames[at-s.base:], s.salt+at)
 		if err != nil {

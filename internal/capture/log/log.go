@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,8 +49,7 @@ type Config struct {
 	Timelines timeline.Chain
 	// Segments of another shard are discarded.
 	Shard change.Partition
-	// SegmentBytes is the unit of deletion, and the most that a seek reads: the
-	// list of segments is the only index.
+	// SegmentBytes is the unit of deletion, of indexing, and the most that a seek reads.
 	SegmentBytes int64
 	// TailBytes is how much of the log's end stays in memory once written.
 	TailBytes int64
@@ -64,7 +64,12 @@ type Log struct {
 	// charged for that memory only once it sends the frame, so hundreds must not take it at once.
 	oversized sync.Mutex
 
+	indexing  sync.Mutex    // Held to build an index, which takes some megabytes. Taken before flushMu.
+	indexFrom atomic.Uint64 // The Offset from which IndexNext goes on, or 0.
+
 	flushMu  sync.Mutex // Taken before mu.
+	budget   int64      // That of the last Flush.
+	closed   bool
 	file     vfs.File
 	fileBase Offset
 	scratch  []byte
@@ -189,6 +194,7 @@ func (l *Log) startSegmentLocked() {
 func (l *Log) Flush(maxBytes int64) error {
 	l.flushMu.Lock()
 	defer l.flushMu.Unlock()
+	l.budget = maxBytes
 	return l.flush(maxBytes)
 }
 
@@ -258,9 +264,9 @@ func (l *Log) shrink(maxBytes int64) error {
 		}
 		oldest := l.segments[0]
 		l.segments = l.segments[1:]
-		l.stats.Bytes -= oldest.bytes
+		l.stats.Bytes -= oldest.bytes + oldest.indexBytes()
 		l.mu.Unlock()
-		if err := l.remove(l.path(oldest.base)); err != nil {
+		if err := l.removeFiles(oldest); err != nil {
 			return err
 		}
 	}
@@ -282,5 +288,6 @@ func (l *Log) Close() error {
 	err := l.Flush(size)
 	l.flushMu.Lock()
 	defer l.flushMu.Unlock()
+	l.closed = true
 	return errors.Join(err, l.closeFile())
 }

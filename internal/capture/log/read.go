@@ -54,13 +54,9 @@ func (l *Log) Read(after timestamp.TS, at Offset, buf []byte) (Read, error) {
 func (l *Log) readMemory(after timestamp.TS, at Offset) (Read, *segment, Offset) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	s := l.segmentAt(at)
-	if s == nil {
-		var gapEnd timestamp.TS
-		if at, gapEnd = l.seek(after, at); gapEnd != 0 {
-			return Read{GapEnd: gapEnd}, nil, 0
-		}
-		s = l.segmentAt(at)
+	at, s, gapEnd := l.locate(after, at)
+	if gapEnd != 0 {
+		return Read{GapEnd: gapEnd}, nil, 0
 	}
 	if at == l.end {
 		return Read{Frame: Frame{Through: l.head}, Next: at, AtEnd: true}, nil, 0
@@ -73,6 +69,15 @@ func (l *Log) readMemory(after timestamp.TS, at Offset) (Read, *segment, Offset)
 	}
 	t := l.tail[sort.Search(len(l.tail), func(i int) bool { return l.tail[i].offset >= at })]
 	return Read{Frame: trustFrame(t.bytes), Next: t.end()}, nil, 0
+}
+
+// locate returns where a reader goes on, or else the end of the gap that it is in.
+func (l *Log) locate(after timestamp.TS, at Offset) (_ Offset, _ *segment, gapEnd timestamp.TS) {
+	if s := l.segmentAt(at); s != nil {
+		return at, s, 0
+	}
+	at, gapEnd = l.seek(after, at)
+	return at, l.segmentAt(at), gapEnd
 }
 
 // segmentAt returns the segment in which a reader at an offset goes on, or nil

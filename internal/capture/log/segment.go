@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -36,6 +37,9 @@ type segment struct {
 	// salt is drawn at each Open. Offsets and timestamps cannot tell the files of
 	// two logs apart, or those of two copies of one log that have both gone on.
 	salt Offset
+	// index is nil until it has been built. It is set under both flushMu and mu.
+	index      *index
+	indexTried bool
 }
 
 func (l *Log) path(base Offset) string {
@@ -83,7 +87,7 @@ func (l *Log) decodeHeader(b []byte) (*segment, error) {
 // file there. It reads the newest segment of each timeline, and in a past one of each
 // salt, to find its last checkpoint. Damage to other ones is found by whoever reads them.
 func Open(cfg Config) (*Log, error) {
-	l := &Log{cfg: cfg, salt: Offset(rand.Uint64())}
+	l := &Log{cfg: cfg, salt: Offset(rand.Uint64()), budget: math.MaxInt64}
 	if err := cfg.FS.MkdirAll(cfg.Dir, 0o755); err != nil {
 		return nil, err
 	}

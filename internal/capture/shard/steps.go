@@ -28,8 +28,11 @@ const flushRest = 5 * time.Millisecond
 func (s *Shard) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return repeat(ctx, s.spillDue, s.Spill) })
+	flushed := make(chan struct{}, 1)
+	g.Go(func() error { return repeat(ctx, flushed, func() error { return s.index(ctx) }) })
 	g.Go(func() error {
 		return repeat(ctx, s.dirty, func() error {
+			defer nudge(flushed)
 			defer time.Sleep(flushRest)
 			return s.Flush()
 		})
