@@ -90,6 +90,8 @@ type Progress struct {
 // A Batch is the next part of the feed. Any field may be empty, and they are in
 // the feed's order. Its memory is the caller's, to keep or to [Batch.Release].
 type Batch struct {
+	// Assignment comes alone, and only from a [Worker].
+	Assignment *Assignment
 	// Rows are rows of a snapshot.
 	Rows     Block
 	Progress *Progress

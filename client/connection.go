@@ -50,7 +50,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 	if err != nil {
 		return err
 	}
-	if conn.snapshot {
+	if conn.snapshot || req.GetSlots() != nil { // A worker's histories cover all its group's keys, which only a node sees.
 		// Rows come from the stores, so one node reads them for all shards. In a rolling snapshot it merges the changes too.
 		nodes, whole = nodes[:1], true
 	}

@@ -20,6 +20,8 @@
 // Ack does not wait for the cluster, so call it at every checkpoint. You may also save every checkpoint in
 // a database, however slow: the checkpoints that arrive meanwhile are handed out as one.
 //
+// To share a feed among several processes, see [Client.Join].
+//
 // # The promise
 //
 // A [Reader] hands out each change once, whatever happens to the capture nodes.

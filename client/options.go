@@ -129,6 +129,8 @@ type Options struct {
 	// In KeyOrder it goes on beyond Config.MaxEarlyChanges with sums alone, and
 	// ends with ErrUnavailable if it would then have to reconnect.
 	Relay func(bytes int) (release func())
+
+	slots *pb.FeedSlots // A Worker's.
 }
 
 func (o Options) encode() (*pb.FeedRequest, error) {
@@ -152,6 +154,7 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 		SnapshotOnly:   o.Snapshot || o.Rolling,
 		Consumer:       o.Consumer,
 		Sink:           o.Sink,
+		Slots:          o.slots,
 		KnowsLoaded:    true,
 		History:        o.History,
 		AcceptLoss:     o.AcceptLoss,

@@ -115,7 +115,9 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 	_, audit := feed.Audit(c.ctx, from, until, client.Keys{})
 	impostor := feed.ReportSink(c.ctx, client.SinkReport{Name: "billing", State: client.SinkRunning})
 	excuse := feed.ReportSink(c.ctx, client.SinkReport{Name: "search", State: client.SinkRunning, Intervals: map[string]time.Duration{"billing": time.Hour}})
-	for i, err := range []error{oneTooMany, read, audit, feed.Ack(c.ctx, "billing", until), feed.DeleteConsumer(c.ctx, "billing"), impostor, excuse} {
+	_, othersGroup := feed.JoinAsMember(c.ctx, client.Group{Name: "billing", Keys: client.Keys{Prefix: []byte("load/")}, IfNew: client.BeginNow})
+	_, othersKeys := feed.JoinAsMember(c.ctx, client.Group{Name: "search.all", IfNew: client.BeginNow})
+	for i, err := range []error{othersGroup, othersKeys, oneTooMany, read, audit, feed.Ack(c.ctx, "billing", until), feed.DeleteConsumer(c.ctx, "billing"), impostor, excuse} {
 		if refused, ok := errors.AsType[*client.RefusedError](err); !ok || refused.Code != "forbidden" {
 			t.Errorf("gRPC call %d got %v", i, err)
 		}

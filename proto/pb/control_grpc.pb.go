@@ -32,6 +32,7 @@ const (
 	Control_CheckReplicas_FullMethodName   = "/rangefeed.v1.Control/CheckReplicas"
 	Control_GetHorizon_FullMethodName      = "/rangefeed.v1.Control/GetHorizon"
 	Control_AckHold_FullMethodName         = "/rangefeed.v1.Control/AckHold"
+	Control_ReportToGroup_FullMethodName   = "/rangefeed.v1.Control/ReportToGroup"
 	Control_ListHolds_FullMethodName       = "/rangefeed.v1.Control/ListHolds"
 	Control_DeleteHold_FullMethodName      = "/rangefeed.v1.Control/DeleteHold"
 	Control_ReportSink_FullMethodName      = "/rangefeed.v1.Control/ReportSink"
@@ -71,6 +72,7 @@ type ControlClient interface {
 	// GetHorizon is linearizable, as are the calls on consumers.
 	GetHorizon(ctx context.Context, in *GetHorizonRequest, opts ...grpc.CallOption) (*GetHorizonResponse, error)
 	AckHold(ctx context.Context, in *AckHoldRequest, opts ...grpc.CallOption) (*AckHoldResponse, error)
+	ReportToGroup(ctx context.Context, in *ReportToGroupRequest, opts ...grpc.CallOption) (*ReportToGroupResponse, error)
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
 	// DeleteHold also forgets the sink of that name.
 	DeleteHold(ctx context.Context, in *DeleteHoldRequest, opts ...grpc.CallOption) (*DeleteHoldResponse, error)
@@ -203,6 +205,16 @@ func (c *controlClient) AckHold(ctx context.Context, in *AckHoldRequest, opts ..
 	return out, nil
 }
 
+func (c *controlClient) ReportToGroup(ctx context.Context, in *ReportToGroupRequest, opts ...grpc.CallOption) (*ReportToGroupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportToGroupResponse)
+	err := c.cc.Invoke(ctx, Control_ReportToGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListHoldsResponse)
@@ -285,6 +297,7 @@ type ControlServer interface {
 	// GetHorizon is linearizable, as are the calls on consumers.
 	GetHorizon(context.Context, *GetHorizonRequest) (*GetHorizonResponse, error)
 	AckHold(context.Context, *AckHoldRequest) (*AckHoldResponse, error)
+	ReportToGroup(context.Context, *ReportToGroupRequest) (*ReportToGroupResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	// DeleteHold also forgets the sink of that name.
 	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
@@ -333,6 +346,9 @@ func (UnimplementedControlServer) GetHorizon(context.Context, *GetHorizonRequest
 }
 func (UnimplementedControlServer) AckHold(context.Context, *AckHoldRequest) (*AckHoldResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method AckHold not implemented")
+}
+func (UnimplementedControlServer) ReportToGroup(context.Context, *ReportToGroupRequest) (*ReportToGroupResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ReportToGroup not implemented")
 }
 func (UnimplementedControlServer) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ListHolds not implemented")
@@ -546,6 +562,24 @@ func _Control_AckHold_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_ReportToGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportToGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ReportToGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ReportToGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ReportToGroup(ctx, req.(*ReportToGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_ListHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListHoldsRequest)
 	if err := dec(in); err != nil {
@@ -678,6 +712,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AckHold",
 			Handler:    _Control_AckHold_Handler,
+		},
+		{
+			MethodName: "ReportToGroup",
+			Handler:    _Control_ReportToGroup_Handler,
 		},
 		{
 			MethodName: "ListHolds",

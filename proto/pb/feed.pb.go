@@ -256,8 +256,10 @@ type FeedRequest struct {
 	IntervalMs uint32 `protobuf:"varint,45,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
 	// In commit order, with from and outside a snapshot: the last change that the reader has had above from.
 	// The changes up to there are summed in FeedBatch.skipped, and not sent. Checkpoints still cover them.
-	AfterTs       uint64 `protobuf:"varint,46,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
-	AfterKey      []byte `protobuf:"bytes,47,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	AfterTs  uint64 `protobuf:"varint,46,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
+	AfterKey []byte `protobuf:"bytes,47,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	// Those of a group's assignment, with its from and snapshot, and the group's keys. It excludes consumer, shard, key_order and rolling.
+	Slots         *FeedSlots `protobuf:"bytes,48,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *FeedRequest) GetAfterTs() uint64 {
 func (x *FeedRequest) GetAfterKey() []byte {
 	if x != nil {
 		return x.AfterKey
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetSlots() *FeedSlots {
+	if x != nil {
+		return x.Slots
 	}
 	return nil
 }
@@ -1634,6 +1643,58 @@ func (x *FeedAckRequest) GetPartial() bool {
 	return false
 }
 
+type FeedGroupReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Report        *GroupReport           `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	Keys          *FeedKeys              `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedGroupReport) Reset() {
+	*x = FeedGroupReport{}
+	mi := &file_feed_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedGroupReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedGroupReport) ProtoMessage() {}
+
+func (x *FeedGroupReport) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedGroupReport.ProtoReflect.Descriptor instead.
+func (*FeedGroupReport) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FeedGroupReport) GetReport() *GroupReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *FeedGroupReport) GetKeys() *FeedKeys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type FeedConsumerName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1645,7 +1706,7 @@ type FeedConsumerName struct {
 
 func (x *FeedConsumerName) Reset() {
 	*x = FeedConsumerName{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1718,7 @@ func (x *FeedConsumerName) String() string {
 func (*FeedConsumerName) ProtoMessage() {}
 
 func (x *FeedConsumerName) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1731,7 @@ func (x *FeedConsumerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumerName.ProtoReflect.Descriptor instead.
 func (*FeedConsumerName) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FeedConsumerName) GetName() string {
@@ -1701,7 +1762,7 @@ type FeedConsumer struct {
 
 func (x *FeedConsumer) Reset() {
 	*x = FeedConsumer{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1774,7 @@ func (x *FeedConsumer) String() string {
 func (*FeedConsumer) ProtoMessage() {}
 
 func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1787,7 @@ func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumer.ProtoReflect.Descriptor instead.
 func (*FeedConsumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FeedConsumer) GetName() string {
@@ -1765,7 +1826,7 @@ type FeedListConsumersRequest struct {
 
 func (x *FeedListConsumersRequest) Reset() {
 	*x = FeedListConsumersRequest{}
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1838,7 @@ func (x *FeedListConsumersRequest) String() string {
 func (*FeedListConsumersRequest) ProtoMessage() {}
 
 func (x *FeedListConsumersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1851,7 @@ func (x *FeedListConsumersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedListConsumersRequest.ProtoReflect.Descriptor instead.
 func (*FeedListConsumersRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{21}
+	return file_feed_proto_rawDescGZIP(), []int{22}
 }
 
 type FeedConsumers struct {
@@ -1803,7 +1864,7 @@ type FeedConsumers struct {
 
 func (x *FeedConsumers) Reset() {
 	*x = FeedConsumers{}
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1876,7 @@ func (x *FeedConsumers) String() string {
 func (*FeedConsumers) ProtoMessage() {}
 
 func (x *FeedConsumers) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1889,7 @@ func (x *FeedConsumers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedConsumers.ProtoReflect.Descriptor instead.
 func (*FeedConsumers) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{22}
+	return file_feed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FeedConsumers) GetConsumers() []*FeedConsumer {
@@ -1846,7 +1907,7 @@ type FeedDeleteConsumerResponse struct {
 
 func (x *FeedDeleteConsumerResponse) Reset() {
 	*x = FeedDeleteConsumerResponse{}
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1919,7 @@ func (x *FeedDeleteConsumerResponse) String() string {
 func (*FeedDeleteConsumerResponse) ProtoMessage() {}
 
 func (x *FeedDeleteConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1932,7 @@ func (x *FeedDeleteConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedDeleteConsumerResponse.ProtoReflect.Descriptor instead.
 func (*FeedDeleteConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{23}
+	return file_feed_proto_rawDescGZIP(), []int{24}
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1879,7 +1940,7 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\frangefeed.v1\x1a\rlineage.proto\x1a\n" +
+	"feed.proto\x12\frangefeed.v1\x1a\vgroup.proto\x1a\rlineage.proto\x1a\n" +
 	"sink.proto\"X\n" +
 	"\aFeedIDs\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x123\n" +
@@ -1891,7 +1952,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xdd\x05\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\x8c\x06\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1917,7 +1978,8 @@ const file_feed_proto_rawDesc = "" +
 	"\vinterval_ms\x18- \x01(\rR\n" +
 	"intervalMs\x12\x19\n" +
 	"\bafter_ts\x18. \x01(\x04R\aafterTs\x12\x1b\n" +
-	"\tafter_key\x18/ \x01(\fR\bafterKeyB\a\n" +
+	"\tafter_key\x18/ \x01(\fR\bafterKey\x12-\n" +
+	"\x05slots\x180 \x01(\v2\x17.rangefeed.v1.FeedSlotsR\x05slotsB\a\n" +
 	"\x05_fromB\b\n" +
 	"\x06_untilB\f\n" +
 	"\n" +
@@ -2025,7 +2087,10 @@ const file_feed_proto_rawDesc = "" +
 	"\x06loaded\x18\xa0\x01 \x01(\x04R\x06loaded\x12\x19\n" +
 	"\apartial\x18\xa1\x01 \x01(\bR\apartialB\f\n" +
 	"\n" +
-	"_deletions\"W\n" +
+	"_deletions\"p\n" +
+	"\x0fFeedGroupReport\x121\n" +
+	"\x06report\x18\x01 \x01(\v2\x19.rangefeed.v1.GroupReportR\x06report\x12*\n" +
+	"\x04keys\x18\x02 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\"W\n" +
 	"\x10FeedConsumerName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tdeletions\x18\x02 \x01(\x04H\x00R\tdeletions\x88\x01\x01B\f\n" +
@@ -2040,7 +2105,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x18FeedListConsumersRequest\"I\n" +
 	"\rFeedConsumers\x128\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1a.rangefeed.v1.FeedConsumerR\tconsumers\"\x1c\n" +
-	"\x1aFeedDeleteConsumerResponse2\xfd\x06\n" +
+	"\x1aFeedDeleteConsumerResponse2\xcc\a\n" +
 	"\x04Feed\x12<\n" +
 	"\x04Read\x12\x19.rangefeed.v1.FeedRequest\x1a\x17.rangefeed.v1.FeedBatch0\x01\x12E\n" +
 	"\bDescribe\x12!.rangefeed.v1.FeedDescribeRequest\x1a\x16.rangefeed.v1.FeedNode\x12B\n" +
@@ -2050,7 +2115,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x03Ack\x12\x1c.rangefeed.v1.FeedAckRequest\x1a\x1a.rangefeed.v1.FeedConsumer\x12T\n" +
 	"\rListConsumers\x12&.rangefeed.v1.FeedListConsumersRequest\x1a\x1b.rangefeed.v1.FeedConsumers\x12I\n" +
 	"\vGetConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a\x1a.rangefeed.v1.FeedConsumer\x12Z\n" +
-	"\x0eDeleteConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a(.rangefeed.v1.FeedDeleteConsumerResponse\x12H\n" +
+	"\x0eDeleteConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a(.rangefeed.v1.FeedDeleteConsumerResponse\x12M\n" +
+	"\rReportToGroup\x12\x1d.rangefeed.v1.FeedGroupReport\x1a\x1d.rangefeed.v1.GroupAssignment\x12H\n" +
 	"\n" +
 	"ReportSink\x12\x18.rangefeed.v1.SinkReport\x1a .rangefeed.v1.SinkReportResponse\x12O\n" +
 	"\n" +
@@ -2069,7 +2135,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_feed_proto_goTypes = []any{
 	(*FeedIDs)(nil),                    // 0: rangefeed.v1.FeedIDs
 	(*FeedPartition)(nil),              // 1: rangefeed.v1.FeedPartition
@@ -2090,70 +2156,79 @@ var file_feed_proto_goTypes = []any{
 	(*TimelineStart)(nil),              // 16: rangefeed.v1.TimelineStart
 	(*FeedAuditRequest)(nil),           // 17: rangefeed.v1.FeedAuditRequest
 	(*FeedAckRequest)(nil),             // 18: rangefeed.v1.FeedAckRequest
-	(*FeedConsumerName)(nil),           // 19: rangefeed.v1.FeedConsumerName
-	(*FeedConsumer)(nil),               // 20: rangefeed.v1.FeedConsumer
-	(*FeedListConsumersRequest)(nil),   // 21: rangefeed.v1.FeedListConsumersRequest
-	(*FeedConsumers)(nil),              // 22: rangefeed.v1.FeedConsumers
-	(*FeedDeleteConsumerResponse)(nil), // 23: rangefeed.v1.FeedDeleteConsumerResponse
-	(*SinkLengths)(nil),                // 24: rangefeed.v1.SinkLengths
-	(*Loss)(nil),                       // 25: rangefeed.v1.Loss
-	(*SinkRun)(nil),                    // 26: rangefeed.v1.SinkRun
-	(*Period)(nil),                     // 27: rangefeed.v1.Period
-	(*SinkReport)(nil),                 // 28: rangefeed.v1.SinkReport
-	(*SinkOrdersRequest)(nil),          // 29: rangefeed.v1.SinkOrdersRequest
-	(*SaveSinkRecordsRequest)(nil),     // 30: rangefeed.v1.SaveSinkRecordsRequest
-	(*SinkReportResponse)(nil),         // 31: rangefeed.v1.SinkReportResponse
-	(*SinkOrdersResponse)(nil),         // 32: rangefeed.v1.SinkOrdersResponse
-	(*CarriedSinkRecords)(nil),         // 33: rangefeed.v1.CarriedSinkRecords
+	(*FeedGroupReport)(nil),            // 19: rangefeed.v1.FeedGroupReport
+	(*FeedConsumerName)(nil),           // 20: rangefeed.v1.FeedConsumerName
+	(*FeedConsumer)(nil),               // 21: rangefeed.v1.FeedConsumer
+	(*FeedListConsumersRequest)(nil),   // 22: rangefeed.v1.FeedListConsumersRequest
+	(*FeedConsumers)(nil),              // 23: rangefeed.v1.FeedConsumers
+	(*FeedDeleteConsumerResponse)(nil), // 24: rangefeed.v1.FeedDeleteConsumerResponse
+	(*SinkLengths)(nil),                // 25: rangefeed.v1.SinkLengths
+	(*FeedSlots)(nil),                  // 26: rangefeed.v1.FeedSlots
+	(*Loss)(nil),                       // 27: rangefeed.v1.Loss
+	(*SinkRun)(nil),                    // 28: rangefeed.v1.SinkRun
+	(*GroupReport)(nil),                // 29: rangefeed.v1.GroupReport
+	(*Period)(nil),                     // 30: rangefeed.v1.Period
+	(*SinkReport)(nil),                 // 31: rangefeed.v1.SinkReport
+	(*SinkOrdersRequest)(nil),          // 32: rangefeed.v1.SinkOrdersRequest
+	(*SaveSinkRecordsRequest)(nil),     // 33: rangefeed.v1.SaveSinkRecordsRequest
+	(*GroupAssignment)(nil),            // 34: rangefeed.v1.GroupAssignment
+	(*SinkReportResponse)(nil),         // 35: rangefeed.v1.SinkReportResponse
+	(*SinkOrdersResponse)(nil),         // 36: rangefeed.v1.SinkOrdersResponse
+	(*CarriedSinkRecords)(nil),         // 37: rangefeed.v1.CarriedSinkRecords
 }
 var file_feed_proto_depIdxs = []int32{
-	24, // 0: rangefeed.v1.FeedIDs.lengths:type_name -> rangefeed.v1.SinkLengths
+	25, // 0: rangefeed.v1.FeedIDs.lengths:type_name -> rangefeed.v1.SinkLengths
 	1,  // 1: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
 	2,  // 2: rangefeed.v1.FeedRequest.keys:type_name -> rangefeed.v1.FeedKeys
 	1,  // 3: rangefeed.v1.FeedRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	5,  // 4: rangefeed.v1.FeedBatch.progress:type_name -> rangefeed.v1.FeedProgress
-	8,  // 5: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
-	9,  // 6: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
-	7,  // 7: rangefeed.v1.FeedBatch.skipped:type_name -> rangefeed.v1.FeedSum
-	7,  // 8: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
-	10, // 9: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
-	25, // 10: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
-	2,  // 11: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	1,  // 12: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
-	16, // 13: rangefeed.v1.FeedNowResponse.timelines:type_name -> rangefeed.v1.TimelineStart
-	2,  // 14: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	1,  // 15: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	26, // 16: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
-	20, // 17: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	3,  // 18: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	12, // 19: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	14, // 20: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	17, // 21: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	27, // 22: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
-	18, // 23: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	21, // 24: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	19, // 25: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	19, // 26: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	28, // 27: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	29, // 28: rangefeed.v1.Feed.SinkOrders:input_type -> rangefeed.v1.SinkOrdersRequest
-	30, // 29: rangefeed.v1.Feed.SaveSinkRecords:input_type -> rangefeed.v1.SaveSinkRecordsRequest
-	4,  // 30: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	13, // 31: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	15, // 32: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	7,  // 33: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	0,  // 34: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
-	20, // 35: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	22, // 36: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	20, // 37: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	23, // 38: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	31, // 39: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	32, // 40: rangefeed.v1.Feed.SinkOrders:output_type -> rangefeed.v1.SinkOrdersResponse
-	33, // 41: rangefeed.v1.Feed.SaveSinkRecords:output_type -> rangefeed.v1.CarriedSinkRecords
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	26, // 4: rangefeed.v1.FeedRequest.slots:type_name -> rangefeed.v1.FeedSlots
+	5,  // 5: rangefeed.v1.FeedBatch.progress:type_name -> rangefeed.v1.FeedProgress
+	8,  // 6: rangefeed.v1.FeedBatch.checkpoint:type_name -> rangefeed.v1.FeedCheckpoint
+	9,  // 7: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
+	7,  // 8: rangefeed.v1.FeedBatch.skipped:type_name -> rangefeed.v1.FeedSum
+	7,  // 9: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
+	10, // 10: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
+	27, // 11: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
+	2,  // 12: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 13: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
+	16, // 14: rangefeed.v1.FeedNowResponse.timelines:type_name -> rangefeed.v1.TimelineStart
+	2,  // 15: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	1,  // 16: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	28, // 17: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
+	29, // 18: rangefeed.v1.FeedGroupReport.report:type_name -> rangefeed.v1.GroupReport
+	2,  // 19: rangefeed.v1.FeedGroupReport.keys:type_name -> rangefeed.v1.FeedKeys
+	21, // 20: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	3,  // 21: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	12, // 22: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	14, // 23: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	17, // 24: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	30, // 25: rangefeed.v1.Feed.ReadIDs:input_type -> rangefeed.v1.Period
+	18, // 26: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	22, // 27: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	20, // 28: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	20, // 29: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	19, // 30: rangefeed.v1.Feed.ReportToGroup:input_type -> rangefeed.v1.FeedGroupReport
+	31, // 31: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	32, // 32: rangefeed.v1.Feed.SinkOrders:input_type -> rangefeed.v1.SinkOrdersRequest
+	33, // 33: rangefeed.v1.Feed.SaveSinkRecords:input_type -> rangefeed.v1.SaveSinkRecordsRequest
+	4,  // 34: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	13, // 35: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	15, // 36: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	7,  // 37: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	0,  // 38: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
+	21, // 39: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	23, // 40: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	21, // 41: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	24, // 42: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	34, // 43: rangefeed.v1.Feed.ReportToGroup:output_type -> rangefeed.v1.GroupAssignment
+	35, // 44: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	36, // 45: rangefeed.v1.Feed.SinkOrders:output_type -> rangefeed.v1.SinkOrdersResponse
+	37, // 46: rangefeed.v1.Feed.SaveSinkRecords:output_type -> rangefeed.v1.CarriedSinkRecords
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -2161,20 +2236,21 @@ func file_feed_proto_init() {
 	if File_feed_proto != nil {
 		return
 	}
+	file_group_proto_init()
 	file_lineage_proto_init()
 	file_sink_proto_init()
 	file_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[4].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[15].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[18].OneofWrappers = []any{}
-	file_feed_proto_msgTypes[19].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

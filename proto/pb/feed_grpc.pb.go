@@ -30,6 +30,7 @@ const (
 	Feed_ListConsumers_FullMethodName   = "/rangefeed.v1.Feed/ListConsumers"
 	Feed_GetConsumer_FullMethodName     = "/rangefeed.v1.Feed/GetConsumer"
 	Feed_DeleteConsumer_FullMethodName  = "/rangefeed.v1.Feed/DeleteConsumer"
+	Feed_ReportToGroup_FullMethodName   = "/rangefeed.v1.Feed/ReportToGroup"
 	Feed_ReportSink_FullMethodName      = "/rangefeed.v1.Feed/ReportSink"
 	Feed_SinkOrders_FullMethodName      = "/rangefeed.v1.Feed/SinkOrders"
 	Feed_SaveSinkRecords_FullMethodName = "/rangefeed.v1.Feed/SaveSinkRecords"
@@ -59,6 +60,8 @@ type FeedClient interface {
 	ListConsumers(ctx context.Context, in *FeedListConsumersRequest, opts ...grpc.CallOption) (*FeedConsumers, error)
 	GetConsumer(ctx context.Context, in *FeedConsumerName, opts ...grpc.CallOption) (*FeedConsumer, error)
 	DeleteConsumer(ctx context.Context, in *FeedConsumerName, opts ...grpc.CallOption) (*FeedDeleteConsumerResponse, error)
+	// ReportToGroup joins a consumer group, acknowledges in it and leaves it. It needs cluster version 4.
+	ReportToGroup(ctx context.Context, in *FeedGroupReport, opts ...grpc.CallOption) (*GroupAssignment, error)
 	// ReportSink shows a sink's state in status, until DeleteConsumer.
 	ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error)
 	// SinkOrders reads and adds to what control keeps for a sink. It is unimplemented before cluster version 4, as is the next.
@@ -183,6 +186,16 @@ func (c *feedClient) DeleteConsumer(ctx context.Context, in *FeedConsumerName, o
 	return out, nil
 }
 
+func (c *feedClient) ReportToGroup(ctx context.Context, in *FeedGroupReport, opts ...grpc.CallOption) (*GroupAssignment, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupAssignment)
+	err := c.cc.Invoke(ctx, Feed_ReportToGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *feedClient) ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SinkReportResponse)
@@ -237,6 +250,8 @@ type FeedServer interface {
 	ListConsumers(context.Context, *FeedListConsumersRequest) (*FeedConsumers, error)
 	GetConsumer(context.Context, *FeedConsumerName) (*FeedConsumer, error)
 	DeleteConsumer(context.Context, *FeedConsumerName) (*FeedDeleteConsumerResponse, error)
+	// ReportToGroup joins a consumer group, acknowledges in it and leaves it. It needs cluster version 4.
+	ReportToGroup(context.Context, *FeedGroupReport) (*GroupAssignment, error)
 	// ReportSink shows a sink's state in status, until DeleteConsumer.
 	ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error)
 	// SinkOrders reads and adds to what control keeps for a sink. It is unimplemented before cluster version 4, as is the next.
@@ -279,6 +294,9 @@ func (UnimplementedFeedServer) GetConsumer(context.Context, *FeedConsumerName) (
 }
 func (UnimplementedFeedServer) DeleteConsumer(context.Context, *FeedConsumerName) (*FeedDeleteConsumerResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method DeleteConsumer not implemented")
+}
+func (UnimplementedFeedServer) ReportToGroup(context.Context, *FeedGroupReport) (*GroupAssignment, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ReportToGroup not implemented")
 }
 func (UnimplementedFeedServer) ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ReportSink not implemented")
@@ -458,6 +476,24 @@ func _Feed_DeleteConsumer_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_ReportToGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FeedGroupReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).ReportToGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_ReportToGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).ReportToGroup(ctx, req.(*FeedGroupReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Feed_ReportSink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SinkReport)
 	if err := dec(in); err != nil {
@@ -546,6 +582,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteConsumer",
 			Handler:    _Feed_DeleteConsumer_Handler,
+		},
+		{
+			MethodName: "ReportToGroup",
+			Handler:    _Feed_ReportToGroup_Handler,
 		},
 		{
 			MethodName: "ReportSink",

@@ -9,6 +9,7 @@
 import asyncio
 import http.client
 import socket
+import time
 from collections.abc import AsyncIterator, Awaitable, Generator, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
@@ -19,23 +20,27 @@ from urllib.parse import urlsplit
 import h11
 
 from . import calls
-from .acks import TaskAcks
+from .acks import CLOSE_PATIENCE, TaskAcks
 from .calls import Call, Key, Query, T, Timestamp
 from .core import READ_BYTES, BaseClient, BaseFeed
 from .errors import DeletionsDiffer, Refused
 from .events import Change, Checkpoint, Consumer, Event, Sum, Transaction
-from .nodes import TRANSIENT, Nodes, Tries, failure, keep_alive
+from .groups import POLL, REPORT_EVERY, Assignment, BaseWorker
+from .nodes import TRANSIENT, Nodes, Tries, failure, keep_alive, log
 
-__all__ = ["Client", "Feed"]
+__all__ = ["Client", "Feed", "Worker"]
 
 _TURNS_FOR_A_READ = 4  # Of the event loop, in which a read of bytes that have arrived is sure to end.
 
 
-class Client(BaseClient["Feed"]):
+class Client(BaseClient["Feed", "Worker"]):
     """Reads the feed without blocking the event loop. Await what `read` returns, or use it in `async with`."""
 
     def _feed(self, query: Query) -> "Feed":
         return Feed(self._nodes, query, self._max_early_changes)
+
+    def _worker(self, *settings: Any) -> "Worker":
+        return Worker(self, *settings)
 
     async def _settle(self, name: str | None) -> None:
         for feed in self._feeds_of(name):
@@ -228,6 +233,80 @@ class Feed(BaseFeed):
             self._reading = None
         if self._connection is not None:
             self._connection.close()
+
+
+class Worker(BaseWorker):
+    """Is `rangefeed.Worker`, for `async with` and `async for`. A program that blocks the event loop for seconds loses its slots."""
+
+    def __init__(self, client: Client, *settings: Any) -> None:
+        super().__init__(*settings)
+        self._client = client
+        self._feed: Feed | None = None
+        self._hurried = asyncio.Event()
+        self._reporter: asyncio.Task[None] | None = None
+
+    async def __aenter__(self) -> "Worker":
+        """Returns once the worker has joined its group."""
+        if self._reporter is None:
+            self._standing = await _call(self._client._nodes, self._report())
+            self._reporter = asyncio.create_task(self._keep_reporting())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.aclose()
+
+    async def aclose(self) -> None:
+        """Sends the last `ack`, and hands the slots to the other workers. If that takes over five seconds, the group frees them by itself."""
+        self._closed = True
+        self._stop_reading()
+        self._hurry()
+        if self._reporter is not None:
+            await asyncio.wait([self._reporter], timeout=CLOSE_PATIENCE)
+            if self._reporter.cancel():
+                log.warning("the worker could not leave its group, so its last changes will be read again")
+
+    def __aiter__(self) -> AsyncIterator[Event | Assignment]:
+        return self
+
+    async def __anext__(self) -> Event | Assignment:
+        self._left_at = None
+        try:
+            while not self._closed:
+                if self._reporter is None:
+                    await self.__aenter__()
+                if (event := self._ready()) is not None:
+                    return event
+                if self._waiting is not None or not self._may_read():
+                    await asyncio.sleep(POLL)
+                else:
+                    self._feed = self._feed or self._client._feed(dict(self._feed_query))
+                    self._waiting = await anext(self._feed)
+            raise StopAsyncIteration
+        finally:
+            self._left_at = time.monotonic()
+
+    def _stop_reading(self) -> None:
+        if self._feed is not None:
+            self._feed.close()
+            self._feed = None
+
+    def _hurry(self) -> None:
+        self._hurried.set()
+
+    async def _keep_reporting(self) -> None:
+        try:
+            while True:
+                rest = asyncio.get_running_loop().call_later(REPORT_EVERY, self._hurry)
+                await self._hurried.wait()
+                rest.cancel()
+                self._hurried.clear()
+                if self._closed:
+                    await _call(self._client._nodes, self._report(leave=True))
+                    return
+                if not self._is_absent():
+                    self._standing = await _call(self._client._nodes, self._report())
+        except Exception as error:
+            self._failure = error
 
 
 class _Only(AsyncIterator[T]):

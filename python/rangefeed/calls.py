@@ -5,7 +5,7 @@ import http.client
 import json
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -124,4 +124,23 @@ def encode(key: Key) -> str:
 
 
 def _consumer_path(name: str) -> str:
-    return "/v1/consumers/" + quote(name, safe="").replace(".", "%2E")  # A name of dots is no step in a path.
+    return "/v1/consumers/" + _step(name)
+
+
+def group_path(name: str) -> str:
+    return f"/v1/groups/{_step(name)}/report"
+
+
+def feed_options(before: bool, interval: float | timedelta | None) -> Query:
+    query: Query = {"before": str(before).lower()}
+    if interval is not None:
+        query["interval"] = f"{interval.total_seconds() if isinstance(interval, timedelta) else interval:f}s"
+    return query
+
+
+def beginning(if_new: str | Timestamp) -> str:
+    return if_new if isinstance(if_new, str) else timestamp(if_new)
+
+
+def _step(name: str) -> str:
+    return quote(name, safe="").replace(".", "%2E")  # A name of dots is no step in a path.

@@ -75,6 +75,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 		acceptLoss:     m.GetAcceptLoss(),
 		interval:       time.Duration(m.GetIntervalMs()) * time.Millisecond,
 		after:          change.Position{TS: timestamp.TS(m.GetAfterTs()), Key: m.GetAfterKey()},
+		slots:          m.GetSlots(),
 		forMerge:       len(metadata.ValueFromIncomingContext(stream.Context(), forMergeKey)) > 0,
 		shard:          m.GetShard().Decode(),
 		remote:         remoteOf(stream.Context()),

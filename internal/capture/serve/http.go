@@ -28,6 +28,7 @@ func (s *Server) registerHTTP() {
 	s.node.HTTP.Route("GET /v1/consumers/{name}", s.getConsumer)
 	s.node.HTTP.Route("DELETE /v1/consumers/{name}", s.removeConsumer)
 	s.node.HTTP.Route("POST /v1/consumers/{name}/ack", s.postAck)
+	s.node.HTTP.Route("POST /v1/groups/{name}/report", s.postReport)
 }
 
 func parseQuery(r *http.Request) (request, error) {
@@ -65,7 +66,8 @@ func parseQuery(r *http.Request) (request, error) {
 	if req.deletions = deletionsOf(p); req.deletions != nil && req.consumer == "" {
 		p.Fail("deletions needs a consumer")
 	}
-	req.interval, req.after = intervalOf(r, p, req.consumer != ""), afterOf(r, p)
+	req.slots, req.after = slotsOf(p), afterOf(r, p)
+	req.interval = intervalOf(r, p, req.consumer != "" || req.slots != nil)
 	switch order, given := p.String("order"); {
 	case order == "key":
 		req.Order = cursor.ByKey

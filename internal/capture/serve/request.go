@@ -43,6 +43,7 @@ type request struct {
 	sink           bool
 	deletions      *uint64
 	acceptLoss     []string
+	slots          *pb.FeedSlots   // Those of a group's worker.
 	interval       time.Duration   // The least between two checkpoints.
 	after          change.Position // The last change that the reader has had, if that lies above From.
 	// earlierClient is a Go client that parses histories to merge shards, and would refuse a loaded one.
@@ -120,6 +121,10 @@ func (r *request) check() error {
 		return httpapi.BadRequest("interval must be from 0s to %s, not %s; to save your place less often, pass over some checkpoints", change.MaxInterval, r.interval)
 	case r.after.TS != 0 && (!r.hasFrom || r.snapshot || r.Order == cursor.ByKey || !r.after.Inside()):
 		return httpapi.BadRequest("resuming after a change needs its key, and the last checkpoint as from; it excludes a snapshot and order=key")
+	case r.slots != nil && (!r.hasFrom || r.consumer != "" || r.rolling || r.shard.Of != 0 || r.Order == cursor.ByKey):
+		return httpapi.BadRequest("slots needs its assignment's from, and excludes consumer, order=key and a rolling snapshot")
+	case r.slots.Check() != nil:
+		return httpapi.BadRequest("%v", r.slots.Check())
 	case r.kept && r.shard.Of != 0:
 		return httpapi.BadRequest("kept counts the stores' changes, so it excludes shard")
 	case r.ifNew.given() && r.consumer == "":

@@ -48,6 +48,7 @@ type Control interface {
 	Consumer(ctx context.Context, name string) (*pb.Hold, error)
 	Consumers(context.Context) ([]*pb.Hold, error)
 	DeleteConsumer(ctx context.Context, name string, deletions *uint64) error
+	ReportToGroup(context.Context, *pb.ReportToGroupRequest) (*pb.GroupAssignment, error)
 	ReportSink(context.Context, *pb.SinkReport) error
 	SinkOrders(context.Context, *pb.SinkOrdersRequest) (*pb.SinkOrdersResponse, error)
 	SaveSinkRecords(context.Context, *pb.SaveSinkRecordsRequest) (*pb.CarriedSinkRecords, error)

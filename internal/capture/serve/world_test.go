@@ -177,6 +177,10 @@ func (w *world) SaveSinkRecords(context.Context, *pb.SaveSinkRecordsRequest) (*p
 	return nil, errors.ErrUnsupported
 }
 
+func (w *world) ReportToGroup(context.Context, *pb.ReportToGroupRequest) (*pb.GroupAssignment, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (w *world) ReportSink(context.Context, *pb.SinkReport) error { return errors.ErrUnsupported }
 
 func (w *world) DeleteConsumer(ctx context.Context, name string, _ *uint64) error {

@@ -235,6 +235,7 @@ func place(r *pb.HorizonRecord, h *pb.Hold) (at timestamp.TS, ok bool, err error
 	case h.Ts < r.Horizon:
 		return 0, false, nil
 	case found:
+		h.Group = r.Holds[i].Group
 		r.Holds[i] = h
 	case len(r.Holds) >= MaxHolds:
 		return 0, false, ErrTooManyHolds

@@ -71,6 +71,7 @@ func (s site) checkDocumented(resp *http.Response, sent string, got []byte) {
 	s.Helper()
 	req := resp.Request
 	call := req.Method + " " + consumerName.ReplaceAllString(req.URL.EscapedPath(), "/v1/consumers/{name}")
+	call = regexp.MustCompile(`/v1/groups/[^/]+`).ReplaceAllString(call, "/v1/groups/{name}")
 	op, known := operations()[call]
 	if !known {
 		if resp.StatusCode != http.StatusNotFound && resp.StatusCode != http.StatusMethodNotAllowed {

@@ -137,13 +137,42 @@ public final class Feed implements AutoCloseable {
       return this;
     }
 
-    /** Returns once a node has accepted the feed. */
-    public Feed open() throws FeedException, InterruptedException {
+    private CaptureNodes nodes() {
       if (certs != null) {
         certs.check();
         Addresses.withoutUnderscores(addresses, "Java's TLS");
       }
-      Feed feed = new Feed(new CaptureNodes(addresses, certs, giveUpMs), new LinkedHashMap<>(query));
+      return new CaptureNodes(addresses, certs, giveUpMs);
+    }
+
+    /** Starts a worker of a consumer group, which shares the keys with its others. They must all give the same prefixes. {@code ifNew} says where a new group begins. */
+    public Worker join(String group) throws FeedException, InterruptedException {
+      return join(group, 0, "/");
+    }
+
+    /** Is {@link #join(String)}, but gives one slot to all the keys that begin with the same so many parts, each of which ends with the separator. */
+    public Worker join(String group, int parts, String separator) throws FeedException, InterruptedException {
+      Map<String, List<String>> report = new LinkedHashMap<>(query), read = new LinkedHashMap<>(query);
+      report.keySet().removeAll(List.of("before", "interval", "accept_loss"));
+      if (!List.of("prefix_base64", "if_new").containsAll(report.keySet())) {
+        throw new IllegalStateException("a group keeps its own place and divides its own keys, so it takes no consumer, from, until, snapshot or partition");
+      }
+      read.remove("if_new");
+      ByteString end = ByteString.copyFromUtf8(separator);
+      if (parts != 0) {
+        report.putAll(Map.of("parts", List.of(Integer.toString(parts)), "separator_base64", List.of(base64(end))));
+      }
+      CaptureNodes nodes = nodes();
+      return new Worker(nodes, group, report, parts, end, assigned -> {
+        Map<String, List<String>> all = new LinkedHashMap<>(read);
+        all.putAll(assigned);
+        return new Feed(nodes.fork(), all);
+      });
+    }
+
+    /** Returns once a node has accepted the feed. */
+    public Feed open() throws FeedException, InterruptedException {
+      Feed feed = new Feed(nodes(), new LinkedHashMap<>(query));
       try {
         feed.connect();
       } catch (InterruptedException stopped) {
@@ -302,9 +331,13 @@ public final class Feed implements AutoCloseable {
     if (now.containsKey("consumer")) {
       now.put("deletions", List.of(Long.toString(deletions)));
     }
-    return new CaptureNodes.Request(now.entrySet().stream()
+    return new CaptureNodes.Request(withQuery("/v1/feed", now), null, headers);
+  }
+
+  static String withQuery(String path, Map<String, List<String>> query) {
+    return query.entrySet().stream()
         .flatMap(entry -> entry.getValue().stream().map(value -> entry.getKey() + "=" + escape(value)))
-        .collect(Collectors.joining("&", "/v1/feed?", "")), null, headers);
+        .collect(Collectors.joining("&", path + "?", ""));
   }
 
   private void leave(IOException failure) throws FeedException, InterruptedException {
@@ -396,7 +429,7 @@ public final class Feed implements AutoCloseable {
     return Base64.getEncoder().encodeToString(bytes.toByteArray());
   }
 
-  private static String escape(String text) {
+  static String escape(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace(".", "%2E"); // A name of dots is no step in a path.
   }
 }

@@ -57,6 +57,11 @@ final class Lines implements AutoCloseable {
     }
   }
 
+  /** Reads a short reply in one piece, in place of its lines. */
+  byte[] whole() throws IOException {
+    return body.readNBytes(READ_BYTES);
+  }
+
   byte[] next() throws IOException, InterruptedException {
     if (taken.isEmpty()) {
       take();
