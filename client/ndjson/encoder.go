@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"io"
 	"strconv"
 	"sync"
@@ -63,6 +64,28 @@ func Write(w io.Writer, b client.Batch) error {
 	}
 	e.flush()
 	return e.err
+}
+
+// BlocksType is the media type of what WriteBlocks writes.
+const BlocksType = "application/vnd.rangefeed.blocks"
+
+// WriteBlocks is Write, but for the changes. In place of their lines it writes one that gives two sizes, and then
+// the bytes of b.Changes and of b.Before. A reader then has nothing to parse, and no digest's input to rebuild.
+func WriteBlocks(w io.Writer, b client.Batch) error {
+	if len(b.Changes) == 0 {
+		return Write(w, b)
+	}
+	err := Write(w, client.Batch{Rows: b.Rows, Progress: b.Progress, History: b.History, Skipped: b.Skipped})
+	header := fmt.Appendf(nil, `{"type":"block","bytes":%d,"before_bytes":%d}`+"\n", len(b.Changes), len(b.Before))
+	for _, part := range [][]byte{header, b.Changes, b.Before} {
+		if err == nil && len(part) > 0 {
+			_, err = w.Write(part)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return Write(w, client.Batch{Checkpoint: b.Checkpoint, Heartbeat: b.Heartbeat})
 }
 
 // WriteEnd writes the last line of a complete feed.

@@ -131,6 +131,8 @@ class Feed(BaseFeed):
         return self
 
     async def __anext__(self) -> Event:
+        if self._fresh and self._put_back is None:
+            return self._fresh.popleft()
         event = await self._take()
         if event is None:
             raise StopAsyncIteration

@@ -73,6 +73,19 @@ class Lineage:
                 self.roll.give(event)
         return event
 
+    def accept_all(self, changes: list[Change], digests: list[int]) -> bool:
+        """Takes changes that are plainly all new. Otherwise it does nothing and returns False, and each must go through `accept`."""
+        if self._key_order or self._repeating or self.in_snapshot or not changes or changes[0].ts <= self.resume:
+            return False
+        ts, key = self._last
+        for change in changes:
+            if change.ts <= ts and (change.ts < ts or change.key <= key):
+                return False
+            ts, key = change.ts, change.key
+        self._last = ts, key
+        _add(self._handed, len(changes), sum(digests))
+        return True
+
     def _is_new(self, change: Change) -> bool:
         if self.in_snapshot or change.ts <= self.resume:
             raise BrokenFeed(f"a change at {change.ts} arrived with the checkpoint at {self.resume}")

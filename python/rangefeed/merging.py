@@ -1,6 +1,7 @@
 """Hands a program that is short of time the checkpoints that have already arrived as one. It does no I/O."""
 
 import time
+from collections.abc import Iterable
 from dataclasses import replace
 
 from .events import Checkpoint, Sum
@@ -10,7 +11,7 @@ from .events import Checkpoint, Sum
 _FACTOR, _MAX_SECONDS = 4, 1.0
 _QUICK_SECONDS = 0.0002  # A program that takes less keeps up with any feed's checkpoints.
 _MAX_LOOKS = 4  # For the next checkpoint, which a large transaction may keep far away.
-_CHECKPOINT = b'{"type":"checkpoint"'  # No value has this, since its quotes would be escaped.
+_CHECKPOINT = b'{"type":"checkpoint"'
 
 
 class Merger:
@@ -23,8 +24,8 @@ class Merger:
         self._given_at: float | None = None
         self._until = 0.0
 
-    def arrived(self, text: bytes, end_of_lines: int) -> None:
-        self._ahead += text.count(_CHECKPOINT, 0, end_of_lines)
+    def arrived(self, lines: Iterable[object]) -> None:
+        self._ahead += sum(isinstance(line, bytes) and line.startswith(_CHECKPOINT) for line in lines)
 
     def decoded(self) -> None:
         """Notes that a checkpoint's line has been read."""

@@ -106,6 +106,11 @@ class Place:
             return ""
         return _text(_HEAD.pack(kind, self._keys) + rest)
 
+    def give_changes(self, last: Change, digests: list[int]) -> None:
+        """Notes some changes in commit order, which end with the last."""
+        self.ts, self.key = last.ts, last.key
+        self.count, self.digest = self.count + len(digests), (self.digest + sum(digests)) % 2**64
+
     def give(self, event: Event) -> None:
         if self.roll.active:
             self.roll.give(event)
@@ -113,8 +118,7 @@ class Place:
             case Change() if self.key_order:
                 heapq.heappush(self.early, (event.ts, event.digest()))
             case Change():
-                self.ts, self.key = event.ts, event.key
-                self.count, self.digest = self.count + 1, (self.digest + event.digest()) % 2**64
+                self.give_changes(event, [event.digest()])
             case Row() if self.in_snapshot:
                 self.key = event.key
             case Progress():

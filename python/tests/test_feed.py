@@ -7,6 +7,7 @@ import itertools
 import json
 import logging
 import socket
+import struct
 import threading
 import unittest
 import weakref
@@ -141,6 +142,28 @@ class FeedTest(unittest.TestCase):
         sent = [int(body["ts"]) for body in self.bodies]
         self.assertEqual((sent[0], sent[-1]), (11, 25))
         self.assertLessEqual(len(sent), 3)
+
+    def test_blocks_give_the_same_changes_and_positions_wherever_the_stream_breaks(self) -> None:
+        def block(*changes: Change) -> bytes:
+            records = [struct.pack(">QcI", c.ts, b"D" if c.value is None else b"P", len(c.key)) + c.key + (c.value or b"") for c in changes]
+            data = b"".join(struct.pack(">I", len(record)) + record for record in records)
+            return b'{"type":"block","bytes":%d,"before_bytes":0}\n' % len(data) + data
+
+        lines = Change(12, b"\n", b'\n{"type":"end"}\n')
+        changes, last = [A, lines, B, C], checkpoint(14, A, lines, B, C)
+        stream = block(A, lines, B) + block(C) + encode(last) + encode(END)
+        for cut in range(1, len(stream) - len(encode(END)), 13):
+            self.assertEqual(list(self.serve([stream[:cut]], [stream]).read()), [*changes, last])
+        for taken in range(1, len(changes)):
+            client = self.serve([stream], [stream])
+            feed = client.read()
+            got = list(itertools.islice(feed, taken))
+            self.assertEqual(got + list(client.read(from_ts=feed.checkpoint, history=feed.history)), [*changes, last])
+            feed.close()
+        self.assertEqual([t.changes for t in self.serve([stream]).read().transactions()], [(A,), (lines,), (B, C)])
+        for broken in block(lines, A), block(A).replace(b"\0\0\0\x0f", b"\0\0\0\x10"), block(A) + encode(last):
+            with self.assertRaises(BrokenFeed):
+                list(self.serve([broken, END]).read())
 
     def test_key_order_drops_repeats_in_any_order(self) -> None:
         client = self.serve([C, A, checkpoint(12, A)], [B, C, checkpoint(14, B, C), END])

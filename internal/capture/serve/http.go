@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -78,7 +80,10 @@ func parseQuery(r *http.Request) (request, error) {
 }
 
 func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) error {
-	out := &httpWire{w: w, control: http.NewResponseController(w)}
+	out := &httpWire{w: w, control: http.NewResponseController(w), contentType: ndjson.ContentType, write: ndjson.Write}
+	if strings.Contains(r.Header.Get("Accept"), ndjson.BlocksType) {
+		out.contentType, out.write = ndjson.BlocksType, ndjson.WriteBlocks
+	}
 	req, err := parseQuery(r)
 	if err == nil {
 		// A write to a stalled reader does not notice the context by itself.
@@ -123,11 +128,14 @@ type httpWire struct {
 	rolling bool   // Its progress has the history, and comes before any row.
 	history string // The last that the reader was told.
 	after   []byte // Where a snapshot begins.
+
+	contentType string
+	write       func(io.Writer, client.Batch) error
 }
 
 func (h *httpWire) begin(r *request, history string) error {
 	h.begun, h.rolling, h.history, h.after = true, r.rolling, history, r.snapshotAfter
-	h.w.Header().Set("Content-Type", ndjson.ContentType)
+	h.w.Header().Set("Content-Type", h.contentType)
 	h.w.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise keep the lines until a buffer is full.
 	h.w.Header().Set("Rangefeed-From", r.From.String())
 	h.w.Header().Set("Rangefeed-History", history)
@@ -154,7 +162,7 @@ func (h *httpWire) send(b client.Batch) error {
 			return err
 		}
 	}
-	if err := ndjson.Write(h.w, b); err != nil {
+	if err := h.write(h.w, b); err != nil {
 		return err
 	}
 	return h.control.Flush()

@@ -195,6 +195,9 @@ public final class Feed implements AutoCloseable {
   /** Null between connections. */
   private Lines lines;
 
+  /** The last of this connection. */
+  private Block block;
+
   private Lineage lineage;
   /** Null amid a snapshot. */
   private Position position;
@@ -228,7 +231,14 @@ public final class Feed implements AutoCloseable {
         }
         connect();
         try {
-          event = accept(lines.next());
+          Object next = block != null && block.hasMore() ? block : lines.next();
+          if (next instanceof Block changes) {
+            block = changes;
+            nodes.served();
+            event = block.hasMore() ? lineage.accept(block.take(), block.digest) : null;
+          } else {
+            event = accept((byte[]) next);
+          }
         } catch (IOException failure) {
           leave(failure);
         }
@@ -315,7 +325,7 @@ public final class Feed implements AutoCloseable {
 
   private CaptureNodes.Request request(long deletions) {
     Map<String, List<String>> now = new LinkedHashMap<>(query);
-    Map<String, String> headers = new LinkedHashMap<>(Map.of("Rangefeed-Merges-Checkpoints", "true"));
+    Map<String, String> headers = new LinkedHashMap<>(Map.of("Rangefeed-Merges-Checkpoints", "true", "Accept", Block.CONTENT_TYPE + ", application/x-ndjson"));
     if (lineage != null) {
       Change after = lineage.resumeAfter();
       if (after != null) {
@@ -350,6 +360,7 @@ public final class Feed implements AutoCloseable {
       lines.close();
     }
     lines = null;
+    block = null;
     heartbeats = 0;
   }
 

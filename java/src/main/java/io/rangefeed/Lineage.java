@@ -22,7 +22,7 @@ final class Lineage {
     }
   }
 
-  private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
+  static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
   /** The last checkpoint received, from which the next connection starts. */
   Position resume;
@@ -70,6 +70,10 @@ final class Lineage {
 
   /** Returns null for a repeat. */
   Change accept(Change change) throws FeedException {
+    return accept(change, digest(change));
+  }
+
+  Change accept(Change change, long digest) throws FeedException {
     if (inSnapshot || change.ts() <= resume.ts()) {
       throw broken("a change at " + change.ts() + " arrived with the checkpoint at " + resume.ts());
     }
@@ -77,12 +81,12 @@ final class Lineage {
       if (!repeating) {
         throw broken(change.key().toStringUtf8() + " at " + change.ts() + " is out of order");
       }
-      repeated = repeated.plus(1, digest(change));
+      repeated = repeated.plus(1, digest);
       return null;
     }
     checkRepeats(change.ts());
     last = change;
-    handed = handed.plus(1, digest(change));
+    handed = handed.plus(1, digest);
     return change;
   }
 

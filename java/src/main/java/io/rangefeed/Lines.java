@@ -22,13 +22,13 @@ final class Lines implements AutoCloseable {
   private final InputStream body;
   private boolean reading;
   /** Lines that have been taken from ahead, so that each needs no lock. */
-  private final ArrayDeque<byte[]> taken = new ArrayDeque<>();
+  private final ArrayDeque<Object> taken = new ArrayDeque<>();
 
   private long checkpointsGiven;
   private volatile long checkpointsArrived;
 
   // These are guarded by this.
-  private final List<byte[]> ahead = new ArrayList<>();
+  private final List<Object> ahead = new ArrayList<>();
   private int aheadBytes;
   private boolean begun, closed;
   private IOException failure;
@@ -62,11 +62,12 @@ final class Lines implements AutoCloseable {
     return body.readNBytes(READ_BYTES);
   }
 
-  byte[] next() throws IOException, InterruptedException {
+  /** Returns a line's bytes, or a {@link Block}. */
+  Object next() throws IOException, InterruptedException {
     if (taken.isEmpty()) {
       take();
     }
-    byte[] line = taken.remove();
+    Object line = taken.remove();
     checkpointsGiven += isCheckpoint(line) ? 1 : 0;
     return line;
   }
@@ -104,21 +105,38 @@ final class Lines implements AutoCloseable {
     try {
       byte[] buffer = new byte[READ_BYTES];
       for (int filled = 0, count; (count = body.read(buffer, filled, buffer.length - filled)) >= 0; ) {
-        List<byte[]> whole = new ArrayList<>();
-        int first = 0;
-        for (int at = filled; at < filled + count; at++) {
-          if (buffer[at] == '\n') {
-            whole.add(Arrays.copyOfRange(buffer, first, at));
-            first = at + 1;
+        List<Object> whole = new ArrayList<>();
+        int first = 0, bytes = 0, at = filled;
+        for (filled += count; at < filled; at++) {
+          if (buffer[at] != '\n') {
+            continue;
           }
+          byte[] line = Arrays.copyOfRange(buffer, first, at);
+          first = at + 1;
+          Block block = startsWith(line, Block.HEADER_START) ? Block.announcedBy(line) : null;
+          if (block != null) {
+            int here = Math.min(block.bytes.length, filled - first), rest = block.bytes.length - here;
+            System.arraycopy(buffer, first, block.bytes, 0, here);
+            first += here;
+            at += here;
+            if (rest > 0) {
+              if (!offer(whole, bytes) || body.readNBytes(block.bytes, here, rest) < rest) {
+                return;
+              }
+              whole.clear();
+              bytes = 0;
+            }
+          }
+          whole.add(block != null ? block : line);
+          bytes += block != null ? block.bytes.length : line.length;
         }
-        filled += count - first;
+        filled -= first;
         if (first > 0) {
           System.arraycopy(buffer, first, buffer, 0, filled);
         } else if (filled == buffer.length) {
           buffer = Arrays.copyOf(buffer, 2 * filled);
         }
-        if (!offer(whole, first)) {
+        if (!offer(whole, bytes)) {
           return;
         }
       }
@@ -142,7 +160,7 @@ final class Lines implements AutoCloseable {
     }
   }
 
-  private synchronized boolean offer(List<byte[]> whole, int bytes) throws InterruptedException {
+  private synchronized boolean offer(List<Object> whole, int bytes) throws InterruptedException {
     begun = true;
     ahead.addAll(whole);
     aheadBytes += bytes;
@@ -154,8 +172,12 @@ final class Lines implements AutoCloseable {
     return !closed;
   }
 
-  private static boolean isCheckpoint(byte[] line) {
-    return Arrays.equals(line, 0, Math.min(line.length, CHECKPOINT.length), CHECKPOINT, 0, CHECKPOINT.length);
+  private static boolean isCheckpoint(Object item) {
+    return item instanceof byte[] line && startsWith(line, CHECKPOINT);
+  }
+
+  private static boolean startsWith(byte[] line, byte[] start) {
+    return Arrays.equals(line, 0, Math.min(line.length, start.length), start, 0, start.length);
   }
 
   /** The reading thread hangs up by itself at its next line, since a disconnect from here would wait for that. */
