@@ -29,6 +29,8 @@ var gated = map[string]string{
 	"Control.SaveSinkRecords":       "capture/serve/sink_records.go",
 	"Control.SinkOrders":            "capture/serve/sink_records.go",
 	"Feed.SaveSinkRecords":          "capture/serve/sink_records.go",
+	"Control.ReportToGroup":         "capture/serve/groups.go",
+	"Hold.group":                    "control/groups.go",
 	"Feed.SinkOrders":               "capture/serve/sink_records.go",
 
 	// All of these follow from the setting of the log of decisions.
@@ -50,6 +52,7 @@ var gated = map[string]string{
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.
 var ofClients = []string{
+	"FeedRequest.interval_ms", "FeedRequest.after_ts", "FeedRequest.after_key", "FeedBatch.skipped", "FeedRequest.slots", "Feed.ReportToGroup",
 	"FeedBatch.snapshot", "FeedRequest.if_new",
 	"FeedNowResponse.recovered", "FeedNowResponse.recoveries_unknown",
 }

@@ -52,7 +52,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		}
 		// The signals are taken first, so that none is missed after the step.
 		var sealed, arrived <-chan struct{}
-		following := c.sieve.following
+		following := c.sieve.wokenByRouter()
 		if following {
 			sealed = c.sieve.inbox.wake
 		} else {
@@ -69,7 +69,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		if err := ctx.Err(); err != nil {
 			return Batch{}, err
 		}
-		if more || following != c.sieve.following {
+		if more || following != c.sieve.wokenByRouter() {
 			continue
 		}
 		if c.replay.slice != nil {
@@ -144,7 +144,7 @@ func (c *cursor) step() (batch Batch, more bool) {
 			c.startSlice(until)
 			return Batch{}, false
 		}
-	} else if ceiling, held := c.confirmedShortOf(r); held {
+	} else if ceiling, held := c.confirmedShortOf(endOf(r.Frame)); held {
 		// The same frame is read again, when the stores have come further.
 		return c.take(r.Frame.Changes, change.Position{TS: ceiling}), false
 	} else {
@@ -160,14 +160,17 @@ func (c *cursor) step() (batch Batch, more bool) {
 	return c.readPending()
 }
 
-// confirmedShortOf reports whether the cursor must stop short of a frame's end, and where.
-func (c *cursor) confirmedShortOf(r log.Read) (ceiling timestamp.TS, held bool) {
+func endOf(f log.Frame) timestamp.TS {
+	if f.Through == 0 && len(f.Changes) > 0 {
+		return f.Changes.First().TS() // It is all of one transaction.
+	}
+	return f.Through
+}
+
+// confirmedShortOf reports whether the cursor must stop short of end, and where.
+func (c *cursor) confirmedShortOf(end timestamp.TS) (ceiling timestamp.TS, held bool) {
 	if !c.req.Confirmed {
 		return 0, false
-	}
-	end := r.Frame.Through
-	if end == 0 && len(r.Frame.Changes) > 0 {
-		end = r.Frame.Changes.Last().TS()
 	}
 	ceiling = max(c.shard.Frontier(), c.resolved)
 	return ceiling, ceiling < end

@@ -1,6 +1,7 @@
 package cursor
 
 import (
+	"sort"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/capture/log"
@@ -24,6 +25,7 @@ type sieve struct {
 	// picked is the stretch that comes next. Its refs before taken have been handed out.
 	picked log.Picked
 	taken  int
+	held   bool // The next of them has yet to be confirmed.
 	// plainUntil is the end of a stretch for which neither was any good.
 	plainUntil log.Offset
 	inbox      *inbox
@@ -36,6 +38,8 @@ type sieve struct {
 	measuredFrom  log.Offset
 }
 
+func (s *sieve) wokenByRouter() bool { return s.following && !s.held }
+
 func (c *cursor) filter() log.Filter { return log.Filter{Keys: c.req.Keys, Partition: c.req.Partition} }
 
 // sift is step for a cursor with a sieve. Unless done is set, the cursor must read a frame.
@@ -43,7 +47,8 @@ func (c *cursor) sift() (batch Batch, more, done bool) {
 	s := &c.sieve
 	c.measureShare()
 	if s.picked.Next != 0 {
-		return c.takePicked(), true, true
+		batch = c.takePicked()
+		return batch, !s.held, true
 	}
 	if s.inbox != nil && (s.following || c.offset >= s.inbox.start || c.at.Complete() >= s.inbox.reach) {
 		batch, more = c.follow()
@@ -55,7 +60,7 @@ func (c *cursor) sift() (batch Batch, more, done bool) {
 	s.plainUntil = 0
 	outcome := c.pick()
 	if s.picked.Next != 0 {
-		return c.takePicked(), true, true
+		return Batch{}, true, true
 	}
 	// It joins before it has caught up. Otherwise a crowd might never catch up, with each reading all that is written meanwhile.
 	if outcome == log.NearEnd && s.inbox == nil && c.early == nil && c.req.Until > c.shard.Head() {
@@ -124,6 +129,11 @@ func (c *cursor) takePicked() Batch {
 	for len(refs) > 0 && refs[0].TS <= c.at.Complete() {
 		refs = refs[1:]
 	}
+	rest := len(refs)
+	if ceiling, short := c.confirmedShortOf(through.TS); short {
+		refs, through = refs[:sort.Search(len(refs), func(i int) bool { return refs[i].TS > ceiling })], change.Position{TS: ceiling}
+	}
+	s.held = len(refs) == 0 && rest > 0
 	var changes change.Block
 	var sum change.Sum
 	if len(refs) > 0 {
@@ -133,13 +143,16 @@ func (c *cursor) takePicked() Batch {
 			return Batch{}
 		}
 	}
-	switch n := int(sum.Count); {
-	case n == len(refs):
+	n := int(sum.Count)
+	s.taken = len(s.picked.Refs) - rest + n
+	switch {
+	case n == rest:
 		c.offset, s.picked.Next, s.taken = s.picked.Next, 0, 0
+	case n == len(refs): // The others have yet to be confirmed.
 	case refs[n].TS > refs[n-1].TS:
-		s.taken, through = len(s.picked.Refs)-len(refs)+n, change.Position{TS: refs[n].TS - 1}
+		through = change.Position{TS: refs[n].TS - 1}
 	default:
-		s.taken, through = len(s.picked.Refs)-len(refs)+n, changes.Last().Position()
+		through = changes.Last().Position()
 	}
 	if c.gapEnd = 0; c.early != nil || len(changes) == 0 || through.TS > c.req.Until || !c.at.Before(changes.First()) {
 		return c.take(changes, through)
