@@ -132,14 +132,19 @@ func TestJavasFeedChecksWhatNodesSend(t *testing.T) {
 			[]string{checkpoint(10) + change(11) + change(13) + change(14)[:30], change(11) + checkpoint(12, 11) + change(13) + change(14) + checkpoint(15, 13, 14) + "{\"type\":\"new\"}\n{\"type\":\"end\"}\n"},
 			"/ 10/h10", "10/0 11 13 14 15/3 end",
 		},
-		"a missing change":       {[]string{change(11) + checkpoint(15, 11, 12)}, "/", "11 broken_feed"},
-		"another change":         {[]string{change(11) + checkpoint(15, 12)}, "/", "11 broken_feed"},
-		"changes out of order":   {[]string{change(12) + change(11)}, "/", "12 broken_feed"},
-		"a late change":          {[]string{checkpoint(15) + change(15)}, "/", "15/0 broken_feed"},
-		"a line that is no JSON": {[]string{"{\n"}, "/", "broken_feed"},
-		"a change that is gone":  {[]string{change(11), change(12)}, "/ 5/h5", "11 history_diverged"},
-		"a proxy's 408 and 429":  {[]string{change(11), "408", "429", change(11) + `{"type":"end"}` + "\n"}, "/ 5/h5 5/h5 5/h5", "11 end"},
-		"an error":               {[]string{`{"type":"error","code":"resume_too_old","message":"gone"}` + "\n"}, "/", "resume_too_old"},
+		"a resume whose repeats are skipped": {
+			[]string{change(11), strings.Replace(checkpoint(0, 11), "checkpoint", "skipped", 1) + change(13) + checkpoint(15, 11, 13) + `{"type":"end"}` + "\n"},
+			"/ 5/h5", "11 13 15/2 end",
+		},
+		"a skipped change that differs": {[]string{change(11), strings.Replace(checkpoint(0, 12), "checkpoint", "skipped", 1) + change(13)}, "/ 5/h5", "11 history_diverged"},
+		"a missing change":              {[]string{change(11) + checkpoint(15, 11, 12)}, "/", "11 broken_feed"},
+		"another change":                {[]string{change(11) + checkpoint(15, 12)}, "/", "11 broken_feed"},
+		"changes out of order":          {[]string{change(12) + change(11)}, "/", "12 broken_feed"},
+		"a late change":                 {[]string{checkpoint(15) + change(15)}, "/", "15/0 broken_feed"},
+		"a line that is no JSON":        {[]string{"{\n"}, "/", "broken_feed"},
+		"a change that is gone":         {[]string{change(11), change(12)}, "/ 5/h5", "11 history_diverged"},
+		"a proxy's 408 and 429":         {[]string{change(11), "408", "429", change(11) + `{"type":"end"}` + "\n"}, "/ 5/h5 5/h5 5/h5", "11 end"},
+		"an error":                      {[]string{`{"type":"error","code":"resume_too_old","message":"gone"}` + "\n"}, "/", "resume_too_old"},
 	} {
 		var positions, given []string
 		await(t, name+" is played with no silence, after which the feed would rightly ask again", func() bool {

@@ -322,3 +322,15 @@ func FuzzOpenSegment(f *testing.F) {
 		gaps(t, l, 100)
 	})
 }
+
+func FuzzIndexPage(f *testing.F) {
+	f.Add([]byte("digest..\x01\x20\x05\x00\x03keydigest..\x21\x20\x06\x02\x01g"))
+	f.Fuzz(func(t *testing.T, page []byte) {
+		eachEntry(page, &segment{base: 1}, func(_ Ref, key []byte) bool {
+			if len(key) > len(page) {
+				t.Fatalf("a key of %d bytes came from a page of %d", len(key), len(page))
+			}
+			return true
+		})
+	})
+}
