@@ -127,7 +127,7 @@ func (a *acks) close() {
 func (c *Client) flushAcks(ctx context.Context, name string) {
 	for background, its := range c.ackers.Range {
 		if its == name || name == "" {
-			_ = background.(*acker).flush(ctx)
+			_ = background.(*acker).settle(ctx)
 		}
 	}
 }

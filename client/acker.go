@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ type acker struct {
 	mu      sync.Mutex
 	waiting *pb.FeedAckRequest
 	settled chan struct{} // Closed once none is waiting or under way. It is nil from then on.
-	err     error         // The first failure, after which nothing more is sent.
+	err     error         // A failure that the Reader has yet to be told of.
 }
 
 func (c *Client) startAcker() *acker {
@@ -32,7 +33,8 @@ func (c *Client) startAcker() *acker {
 	a := &acker{wanted: make(chan struct{}, 1), hurried: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{})}
 	go func() {
 		defer close(a.stopped)
-		for awaitOrEnd(ctx, a.wanted, nil) && a.sendLatest(ctx, c) {
+		for awaitOrEnd(ctx, a.wanted, nil) {
+			a.sendLatest(ctx, c)
 			awaitOrEnd(ctx, a.hurried, time.After(ackRest))
 		}
 	}()
@@ -55,30 +57,30 @@ func raise(signal chan<- struct{}) {
 	}
 }
 
-func (a *acker) sendLatest(ctx context.Context, c *Client) (ok bool) {
+func (a *acker) sendLatest(ctx context.Context, c *Client) {
 	a.mu.Lock()
 	req := a.waiting
 	a.waiting = nil
 	a.mu.Unlock()
 	if req == nil {
-		return true
+		return
 	}
 	err := c.sendAck(ctx, req)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.err = err; a.waiting == nil || err != nil {
+	if a.err = cmp.Or(err, a.err); a.waiting == nil {
 		close(a.settled)
 		a.settled = nil
 	}
-	return err == nil
 }
 
 // put replaces any acknowledgement that is still waiting. It returns the failure of an earlier one.
 func (a *acker) put(req *pb.FeedAckRequest) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.err != nil || req == nil {
-		return a.err
+	if err := a.err; err != nil || req == nil {
+		a.err = nil
+		return err
 	}
 	if a.waiting = req; a.settled == nil {
 		a.settled = make(chan struct{})
@@ -89,26 +91,31 @@ func (a *acker) put(req *pb.FeedAckRequest) error {
 
 // flush returns once the cluster has the latest acknowledgement.
 func (a *acker) flush(ctx context.Context) error {
+	if err := a.settle(ctx); err != nil {
+		return err
+	}
+	return a.put(nil)
+}
+
+// settle returns once the latest acknowledgement has been answered.
+func (a *acker) settle(ctx context.Context) error {
 	a.mu.Lock()
 	settled := a.settled
 	if a.waiting != nil {
 		raise(a.hurried)
 	}
 	a.mu.Unlock()
-	if settled != nil {
-		select {
-		case <-settled:
-		case <-a.stopped:
-		case <-ctx.Done():
-			return causeOf(ctx)
-		}
+	if settled == nil {
+		return nil
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.err == nil && a.waiting != nil {
+	select {
+	case <-settled:
+		return nil
+	case <-a.stopped:
 		return ErrClosed
+	case <-ctx.Done():
+		return causeOf(ctx)
 	}
-	return a.err
 }
 
 // close sends the last acknowledgement, unless that takes too long.

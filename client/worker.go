@@ -45,16 +45,17 @@ func (c *Client) Join(ctx context.Context, g Group, o WorkerOptions) (_ *Worker,
 		return nil, err
 	}
 	w.leftAt.Store(new(time.Now()))
+	w.open, w.close = context.WithCancel(ctx)
 	if w.member, err = c.joinAsMember(ctx, g, w.absent); err != nil {
+		w.close()
 		return nil, err
 	}
-	w.open, w.close = context.WithCancel(ctx)
 	return w, nil
 }
 
 func (w *Worker) absent() bool {
 	at := w.leftAt.Load()
-	return at != nil && time.Since(*at) > maxAbsence
+	return w.open.Err() != nil || at != nil && time.Since(*at) > maxAbsence
 }
 
 // Next waits for the next batch. Slots are handed over during this call, once the last batch has ended with a checkpoint.
@@ -77,7 +78,7 @@ func (w *Worker) Next(ctx context.Context) (Batch, error) {
 			w.stopReading()
 			w.member.Yield(s.Epoch)
 		case len(s.Slots) == 0 || !time.Now().Before(s.Until):
-			awaitOrEnd(ctx, s.Changed, nil)
+			awaitOrEnd(ctx, s.Changed, time.After(pb.GroupReportEvery))
 		case w.waiting != nil:
 			return w.handOut(), nil
 		default:

@@ -94,8 +94,8 @@ func (r *router) leave(in *inbox) {
 }
 
 func (r *router) jumpToEndLocked() {
-	r.next, r.reach = r.shard.Sieve().End()
 	r.through = change.Position{}
+	r.next, r.through.TS, r.reach = r.shard.Sieve().End()
 }
 
 // endLocked routes nothing more to an inbox. What it has is still good.
@@ -151,9 +151,6 @@ func (r *router) pass() (woken int, more bool) {
 	more = true
 	for frames := 0; more && frames < maxPassFrames && len(r.inboxes) > 0; frames++ {
 		at, after := r.next, r.through.Complete()
-		if r.through.TS == 0 {
-			after = min(r.reach, r.shard.Head())
-		}
 		r.mu.Unlock()
 		read := r.shard.ReadLog(after, at, header[:0])
 		r.mu.Lock()

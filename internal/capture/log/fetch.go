@@ -29,11 +29,11 @@ func RefTo(r change.Record, at Offset) Ref {
 
 func (r Ref) end() Offset { return r.At + Offset(r.Bytes) }
 
-// End returns the offset of the next frame, and the highest timestamp that any change before that can have.
-func (l *Log) End() (Offset, timestamp.TS) {
+// End returns the offset of the next frame, the head, and the highest timestamp that any change so far can have.
+func (l *Log) End() (next Offset, head, reach timestamp.TS) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.end, l.reach
+	return l.end, l.head, l.reach
 }
 
 // Fetch reads the changes of the first refs, which must ascend: as many as fit in buf, or a single larger one.

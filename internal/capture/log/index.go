@@ -59,7 +59,7 @@ func (l *Log) removeFiles(s *segment) error {
 
 // WantIndexes has [Log.IndexNext] index each segment that ends from now on.
 func (l *Log) WantIndexes() {
-	end, _ := l.End()
+	end, _, _ := l.End()
 	l.indexFrom.CompareAndSwap(0, uint64(end))
 }
 

@@ -11,7 +11,7 @@ import (
 
 // A Sieve reads only some changes of the log. *log.Log is one.
 type Sieve interface {
-	End() (log.Offset, timestamp.TS)
+	End() (next log.Offset, head, reach timestamp.TS)
 	Pick(p *log.Picked, after timestamp.TS, filter log.Filter, build bool, buf []byte) (log.Outcome, log.Offset)
 	Fetch(refs []log.Ref, buf []byte) (change.Block, change.Sum)
 	WantIndexes()

@@ -38,7 +38,7 @@ var ErrNoGroup = errors.New("no such group")
 // ErrGroupLimit is wrapped by the refusal of one group too many.
 var ErrGroupLimit = errors.New("over the limit")
 
-// Report applies a worker's report, and returns its assignment, which has no epoch if the group is full. A hold below the horizon gives a *timestamp.TooOldError.
+// Report applies a worker's report, and returns its assignment, which has no epoch if the group is full. Joining a group that is below the horizon gives a *timestamp.TooOldError.
 func Report(r *pb.HorizonRecord, req *pb.ReportToGroupRequest, now timestamp.TS) (*pb.GroupAssignment, error) {
 	report := req.Report
 	h, err := admitWorker(r, req)
@@ -83,7 +83,8 @@ func admitWorker(r *pb.HorizonRecord, req *pb.ReportToGroupRequest) (*pb.Hold, e
 	if err := h.Admit(req.Owner); err != nil {
 		return nil, err
 	}
-	if at := *cmp.Or(tsOf(h), req.Begin); at < r.Horizon {
+	// A worker that is under way may have read on beyond a horizon that was forced.
+	if at := *cmp.Or(tsOf(h), req.Begin); at < r.Horizon && req.Report.Epoch == 0 {
 		return nil, &timestamp.TooOldError{TS: timestamp.TS(at), Horizon: timestamp.TS(r.Horizon)}
 	}
 	if h.GetGroup() != nil {
