@@ -75,6 +75,10 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sharding](sharding.md): by hash or by span; both were built.
 - [merging-shards](merging-shards.md): one checkpoint and one digest from several shards.
 - [several-prefixes](several-prefixes.md): one feed of several prefixes, as a set of spans.
+- [keeping-up](keeping-up.md): acknowledging in the background, and merging the checkpoints that have arrived.
+- [fan-out](fan-out.md): a router and an index, so that narrow feeds cost what they deliver.
+- [consumer-groups](consumer-groups.md): slots and epochs beside a hold, and the two bugs that the model found.
+- [a-horizon-for-each-span](a-horizon-for-each-span.md): how a consumer could hold only its own keys, which has not been built.
 - [new-consumers](new-consumers.md): what a feed does with a name that does not exist yet.
 - [where-a-new-consumer-begins](where-a-new-consumer-begins.md): why an unknown name is refused, what `if_new` is for, and why `--from` takes a snapshot.
 
