@@ -97,7 +97,7 @@ func fetchFrom(file vfs.File, base Offset, out change.Block, refs []Ref) (_ chan
 			break
 		}
 		for ; n <= last; n++ {
-			stored := change.Block(room[refs[n].At-first:][:refs[n].Bytes])
+			stored := room[refs[n].At-first:][:refs[n].Bytes]
 			if len(stored) < 4 || binary.BigEndian.Uint32(stored) != refs[n].Bytes-4 || xxhash.Sum64(stored.First()) != refs[n].Digest {
 				return out, n
 			}

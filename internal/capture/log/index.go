@@ -227,7 +227,7 @@ func eachEntry(page []byte, s *segment, visit func(Ref, []byte) bool) bool {
 		digest, fields := binary.LittleEndian.Uint64(page), [5]uint64{}
 		page = page[8:]
 		for i := range fields {
-			n := 0
+			var n int
 			if fields[i], n = binary.Uvarint(page); n <= 0 {
 				return false
 			}
