@@ -233,9 +233,9 @@ type Step struct {
 	Checkpoint timestamp.TS
 	// Changes are in order of their timestamps. They leave out those that have arrived from the stores.
 	Changes change.Block
-	// Frontier is the stores' checkpoint.
-	Frontier timestamp.TS
-	Hold     Hold
+	// Frontier is the stores' checkpoint, and Head is where the log has been read to.
+	Frontier, Head timestamp.TS
+	Hold           Hold
 }
 
 // Advance moves the position as far as it can go. In shadow it hands out no changes, and only compares them.
@@ -254,7 +254,7 @@ func (c *Core) Advance(f Frontier, shadow bool) (Step, error) {
 	}
 
 	limit, hold := c.limit(f)
-	step := Step{Frontier: c.frontier, Hold: hold}
+	step := Step{Frontier: c.frontier, Head: c.head, Hold: hold}
 	if limit > max(c.position, c.frontier) {
 		out, reached := &step.Changes, &c.checkpoint
 		if shadow {

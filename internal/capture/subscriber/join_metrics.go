@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/rangefeed/rangefeed/internal/capture/join"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
@@ -91,8 +92,10 @@ func (m *joinMeter) sampleUntil(now time.Time) {
 	frontier, position := m.last.Frontier, max(m.last.Position, m.last.Frontier)
 	for now.Sub(m.sampled) >= sampleEvery {
 		m.sampled = m.sampled.Add(sampleEvery)
-		m.age.Observe(m.sampled.Sub(position.Time()).Seconds())
-		m.frontierAge.Observe(m.sampled.Sub(frontier.Time()).Seconds())
+		// Timestamps are ahead of the clocks for a few seconds after a change of oracle.
+		present := max(timestamp.At(m.sampled), m.last.Head, position)
+		m.age.Observe(present.Sub(position).Seconds())
+		m.frontierAge.Observe(present.Sub(frontier).Seconds())
 		m.lead.Observe(position.Sub(frontier).Seconds())
 	}
 }
