@@ -98,6 +98,9 @@ type Options struct {
 	Interval time.Duration
 	// Before adds each change's previous value.
 	Before bool
+	// Confirmed waits until the stores have applied each change, even where the cluster's log of decisions would deliver it
+	// sooner. Such a change outlasts the loss of all control nodes. It is not for KeyOrder.
+	Confirmed bool
 	// Snapshot first reads every live key as of From, in key order, and then
 	// a checkpoint equal to From.
 	Snapshot bool
@@ -147,6 +150,7 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 		Keys:           keys,
 		KeyOrder:       o.Order == KeyOrder,
 		Before:         o.Before,
+		Confirmed:      o.Confirmed,
 		Snapshot:       o.Snapshot && !o.Rolling,
 		Rolling:        o.Rolling,
 		SnapshotResume: o.SnapshotResume,

@@ -20,7 +20,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
 )
 
-// A site is a cluster of real processes with one capture node.
+// A site is a cluster of real processes with a capture node.
 type site struct {
 	*testing.T
 	ctx     context.Context
@@ -32,7 +32,10 @@ type site struct {
 }
 
 func startSite(t *testing.T, flags ...string) *site {
-	c := clustertest.Start(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Capture: flags}})
+	return siteOf(t, clustertest.Start(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Capture: flags}}))
+}
+
+func siteOf(t *testing.T, c *cluster.Cluster) *site {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	s := &site{T: t, ctx: ctx, capture: c.Captures[0]}

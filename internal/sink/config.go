@@ -187,7 +187,7 @@ func (j *job) options(p Progress) client.Options {
 // changeOptions asks the feed for the changes above p's checkpoint.
 func (j *job) changeOptions(p Progress) client.Options {
 	o := client.Options{From: new(p.Checkpoint), History: p.History, Until: j.cfg.Until, Keys: j.cfg.Keys, Before: j.readsBefore(), Consumer: j.cfg.Consumer(), Sink: true}
-	if j.needs.KeyOrder {
+	if o.Confirmed = j.needs.Confirmed; j.needs.KeyOrder {
 		o.Order = client.KeyOrder
 	}
 	return o

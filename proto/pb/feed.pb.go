@@ -218,7 +218,9 @@ type FeedRequest struct {
 	// Send changes as soon as they are committed, ordered only per key.
 	KeyOrder bool `protobuf:"varint,5,opt,name=key_order,json=keyOrder,proto3" json:"key_order,omitempty"`
 	Before   bool `protobuf:"varint,6,opt,name=before,proto3" json:"before,omitempty"`
-	Snapshot bool `protobuf:"varint,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Send only what the stores have applied, though the log of decisions may have taken the checkpoint further. Not with key_order.
+	Confirmed bool `protobuf:"varint,82,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Snapshot  bool `protobuf:"varint,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Resumes a snapshot: only rows above this key. Needs from.
 	SnapshotAfter []byte `protobuf:"bytes,8,opt,name=snapshot_after,json=snapshotAfter,proto3" json:"snapshot_after,omitempty"`
 	// End after the snapshot's checkpoint, or at once if if_new has given no snapshot.
@@ -332,6 +334,13 @@ func (x *FeedRequest) GetKeyOrder() bool {
 func (x *FeedRequest) GetBefore() bool {
 	if x != nil {
 		return x.Before
+	}
+	return false
+}
+
+func (x *FeedRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
 	}
 	return false
 }
@@ -1952,14 +1961,15 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\x8c\x06\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xaa\x06\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
 	"\x05until\x18\x03 \x01(\x04H\x01R\x05until\x88\x01\x01\x12*\n" +
 	"\x04keys\x18\x04 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x12\x1b\n" +
 	"\tkey_order\x18\x05 \x01(\bR\bkeyOrder\x12\x16\n" +
-	"\x06before\x18\x06 \x01(\bR\x06before\x12\x1a\n" +
+	"\x06before\x18\x06 \x01(\bR\x06before\x12\x1c\n" +
+	"\tconfirmed\x18R \x01(\bR\tconfirmed\x12\x1a\n" +
 	"\bsnapshot\x18\a \x01(\bR\bsnapshot\x12%\n" +
 	"\x0esnapshot_after\x18\b \x01(\fR\rsnapshotAfter\x12#\n" +
 	"\rsnapshot_only\x18\t \x01(\bR\fsnapshotOnly\x12\x1a\n" +

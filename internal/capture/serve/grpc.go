@@ -53,12 +53,16 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 	if err != nil {
 		return grpcError(httpapi.BadRequest("%v", err))
 	}
+	if m.GetConfirmed() && m.GetKeyOrder() {
+		return grpcError(httpapi.BadRequest("a confirmed feed is in commit order; leave out either confirmed or key_order"))
+	}
 	r := request{
 		Request: cursor.Request{
 			From:      timestamp.TS(m.GetFrom()),
 			Until:     timestamp.Max,
 			Keys:      keys,
 			Partition: m.GetKeys().GetPartition().Decode(),
+			Confirmed: m.GetConfirmed(),
 		},
 		hasFrom:        m.From != nil,
 		history:        m.GetHistory(),

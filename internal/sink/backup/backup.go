@@ -39,7 +39,7 @@ type destination struct {
 // Needs implements sink.Destination.
 func (d destination) Needs() sink.Needs {
 	all := tables.Default("log")
-	return sink.Needs{Tables: all, Schema: sink.SchemaOf(all, func(t *tables.Table) string { return t.Name })}
+	return sink.Needs{Tables: all, Schema: sink.SchemaOf(all, func(t *tables.Table) string { return t.Name }), Confirmed: true}
 }
 
 // Open implements sink.Destination.
