@@ -141,7 +141,7 @@ func TestTheJoinTakesTheFeedPastFrozenStoresButNotTheFeedsThatNeedThem(t *testin
 		s.must(n.Restart())
 	}
 	s.await("the status to show the record", func() bool { return s.status().BrokenPromise })
-	if out, err := c.RunVerb(s.ctx, "status"); !strings.Contains(out.Stdout, "BROKEN") {
+	if out, err := c.RunVerb(s.ctx, "status"); !strings.Contains(string(out.Stdout), "BROKEN") {
 		t.Errorf("the status is %+v, %v", out, err)
 	}
 }
