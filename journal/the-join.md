@@ -1,0 +1,83 @@
+# The join
+
+## The problem
+
+The checkpoint is a minimum over all leaders. On 48 stores that stall as shared machines do, lag p99 was 1,129 ms, and on 400 real ones it was 2,463 ms
+although nine stores in ten were within 47 ms of the newest. No tuning of the stores helps, because some store is always the last.
+
+The log of decisions makes the oracle's stamp the commit point. This entry is about the other end: how capture turns stamps into a checkpoint. [The manual](../docs/join.md) has the rules.
+A crude trial had shown the gain, and a review of that trial had found what made it unsafe.
+
+## The risk that was timed first
+
+Every capture node must read every decision and hear of every part, or it cannot know that a transaction has nothing in its shard.
+At 250,000 commits a second with two parts each, that is 750,000 records a second on each node, and more shards do not help.
+
+**The roofline.** A decision is about 16 bytes on the wire, in seven varints, and takes some 30 ns to decode. Each of its parts needs one lookup. If that lookup is one miss of the cache,
+at about 80 ns, a commit takes 190 ns and the load takes 0.05 cores.
+
+| Design | A part with no key in the shard costs | Cores at that load |
+|---|---|---|
+| The trial: a map from the transaction's name to its parts. Every node got all changes, and filtered them after the join | Its whole size on the wire, an allocation and a map entry | Not timed. It is also unsafe, since a writer can send two parts of one name |
+| A map from store, incarnation and serial, with a header for each part | About 12 bytes, an insertion, a lookup and a deletion | Not built. Three misses for each part would make about 0.15 |
+| **Dense serials.** A frame covers consecutive serials, and lists one size for each. A part is found by its store, a search among that store's few frames, and an index | One byte, and one lookup | **0.10** |
+
+`BenchmarkFullLoad` has 400 stores of uneven load, one commit in a hundred dropped, values of 100 bytes, and stores that send their commits a second late.
+It includes decoding and the comparison. These figures are from a busy 2.8 GHz Xeon.
+
+| Shards | Cores | For each of the 750,000 records | Memory |
+|---|---|---|---|
+| 1,000, which leaves only the fixed cost | 0.10 | 128 ns | 5 MiB |
+| 6 | 0.19 | 255 ns | 19 MiB |
+| 1 | 0.65 | 862 ns | 90 MiB |
+
+So the design passed, at twice the roofline. With one shard, copying and hashing the changes take most of the time.
+
+## Choices
+
+**Guards are in the log itself.** The trial sent a guard's span on the stream of parts, so a lost frame made capture blind. Now a guard can be missed only with its batch.
+
+**Decisions are joined as they arrive, and not when the checkpoint reaches them.** The plainer design queues batches until the join may go on. After a gap the join waits for the frontier, which is seconds behind at size,
+and the queue would hold all decisions of the cluster for that long: about 75 MB. A node that then dropped the queue for want of memory would be blind again, for ever.
+Joined at once, a decision leaves only the shard's own changes, and a hole for each part that is late.
+
+**The comparison is by hash, for every change.** The first plan compared the count and digest of each seal. That fails, because two-phase commits and the repeats of a catch-up come only from the stores,
+so the two sums need not agree. A ledger instead keeps the hash of each change above the frontier, in pages of 32 ms that are dropped whole. It names the key of a missed change at once.
+It also lets the join leave out a change that a store has already delivered.
+
+**Parts go at the pace of votes.** The trial sent parts every 20 ms and held each vote for a whole period, which took the median commit from 92 to 107 ms. Without any pacing, lag p99 was 31 ms,
+since a store sometimes stalled between its vote and its part. Now the goroutine that writes to the oracle first hands over the parts. A part's arrival already causes such a message, so the part
+usually leaves while its lock is replicated, and only a vote that would still overtake its part waits, for 1 ms. With stalling stores, 12 of 137,584 decisions came before a part.
+
+**A switch from shadow to on waits for the frontier.** What was joined in shadow has not been delivered, so the first checkpoint must not build on it. The random test has this case.
+
+**One log, and readers that hold back.** Feeds with previous values could have had a log of their own at the frontier, for twice the disk. Instead a cursor can be told to stop at the frontier in the one log.
+
+## Wrong guesses
+
+- A cursor took "the pending set is sealed beyond me" to mean "read the log again". With the log ahead of the stores, a reader in a gap then spun. The cursors' random test found that as soon as it ran behind a join.
+- Holding every feed with previous values at the frontier would have stopped `order=key` feeds while a range has no quorum. Those are not held, and postpone a change whose store has yet to apply it.
+- The first metric of the checkpoint's age used only the node's clock, and was negative after a start, when timestamps are ahead of the clocks.
+
+## What it gains
+
+Times are in ms, as the median and range of three seeds, with the builds run in turn on a 32-core EPYC. Each run had 16 of the cores, 48 stores, 1,920 ranges, 2,400 commits a second,
+round trips of 4 ms and one capture node, for 22 s. Nodes were stopped and continued for times with a median of 30 ms, and lost from 1% to 72% of their time. All histories were clean.
+
+| Stores stall | c8955f36 | The log on | Target |
+|---|---|---|---|
+| Lag p99 | 1,129 (1,027–1,346) | **2.4** (2.1–5.7) | 25 |
+| The checkpoint's greatest age | 1,310 (1,297–1,533) | **109** (105–124) | 150 |
+| p99 from start to checkpoint | 1,324 (1,149–1,612) | **501** (475–582) | Half |
+| Commit p50 | 101 (83–118) | 102 (97–107) | |
+| Commit p99 | 541 (458–699) | 501 (475–582) | 1.15 times |
+| Cores of capture, control and stores | 0.24, 0.92, 9.06 | 0.36, 1.03, 9.23 | |
+
+| Control and capture stall too | c8955f36 | The log on | Target |
+|---|---|---|---|
+| Lag p99 | 1,265 (943–1,662) | 579 (193–590) | 150: **missed** |
+| The checkpoint's greatest age | 1,844 (1,493–1,884) | 867 (655–974) | |
+| p99 from start to checkpoint | 1,833 (1,368–1,971) | 984 (816–990) | |
+| Commit p99 | 704 (673–1,082) | 810 (722–946) | |
+
+Lag counts from the writer's answer, which now mostly comes after the checkpoint. So the honest gain is the one from start to checkpoint, 2.6 times, and what is left of that time is the commit itself.
