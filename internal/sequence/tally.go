@@ -13,6 +13,8 @@ const (
 	dropMemory = 20 * time.Second
 	// maxDrops bounds the drops that are remembered. The oldest are forgotten first, which costs only that wait.
 	maxDrops = 1 << 17
+	// A message has room for minAnswers more answers than is usual in its session, so that few must grow.
+	minAnswers = 16
 )
 
 // A voter is where an answer goes.
@@ -94,7 +96,7 @@ func (b *ballot) drop() {
 func (b *ballot) answer(commit timestamp.TS) {
 	for _, v := range b.voters {
 		if v.seat.answers == nil {
-			v.seat.answers = make([]Answer, 0, min(v.seat.unanswered, minWindow))
+			v.seat.answers = make([]Answer, 0, min(v.seat.unanswered, v.seat.usualAnswers+minAnswers))
 		}
 		v.seat.answers = append(v.seat.answers, Answer{v.ticket, commit})
 	}
