@@ -37,6 +37,7 @@ type Peer struct {
 	echoes            echoTimer
 	silences          recentMax
 	freshAt, steadyAt time.Duration // See [Set.HalfKeepUp].
+	falseUntil        time.Duration // See alarms.go.
 }
 
 // Self is what every frame says of its sender. The caller keeps it up to date.
@@ -81,6 +82,7 @@ type Set struct {
 	roundWanted               bool
 	fenceDue                  time.Duration // When the next is, or 0 if fences come too often for a rest between them.
 	probeAt, forgetSilencesAt time.Duration
+	alarmedAt, alarmsPaidAt   time.Duration // See alarms.go.
 	usualEcho                 time.Duration // The longest that the quicker peers have lately taken.
 }
 
