@@ -24,7 +24,9 @@ const (
 // would slow it further. The median is not moved by the few locks that need pushing.
 type age struct {
 	time.Duration
-	least     time.Duration
+	least time.Duration
+	// seen is the age without regard to least, which only keeps the first push from locks that are not old at all.
+	seen      time.Duration
 	lives     []time.Duration
 	periodEnd time.Duration
 	// callTime is how long the slowest calls of pushes have taken of late. The checkpoint follows those, and not the mean.
@@ -39,6 +41,14 @@ func (a *age) mostPatience() time.Duration { return max(maxAge-2*a.callTime, max
 
 // patience is how long a lock is left alone.
 func (a *age) patience() time.Duration { return min(a.Duration, a.mostPatience()) }
+
+// between is the time between two pushes of a lock. Where fences are far apart, the pushes that gain are those just after one.
+func (a *age) between(sinceFence time.Duration) time.Duration {
+	if sinceFence < a.seen {
+		return min(a.seen, a.patience()) / 2
+	}
+	return a.patience() / 2
+}
 
 func (a *age) observe(life time.Duration) {
 	if len(a.lives) < maxLives {
@@ -57,6 +67,7 @@ func (a *age) tick(now, elapsed time.Duration) {
 		usual = min(a.lives[len(a.lives)/2], maxAge)
 	}
 	// It falls by degrees, since a period in which few locks end may be a stall.
-	a.Duration = min(max(time.Duration(ageFactor*float64(usual)), a.Duration*3/4, minAge, a.least), maxAge)
+	a.seen = min(max(time.Duration(ageFactor*float64(usual)), a.seen*3/4, minAge), maxAge)
+	a.Duration = min(max(a.seen, a.least), maxAge)
 	a.lives, a.periodEnd = a.lives[:0], now+period
 }
