@@ -102,14 +102,10 @@ type lookup struct {
 
 func (l *lookup) route(ctx context.Context) (map[uint64][]int, error) {
 	slices.SortFunc(l.later, func(a, b int) int { return bytes.Compare(l.changes[a].Key(), l.changes[b].Key()) })
-	spans := make([]span.Span, len(l.later))
-	for n, i := range l.later {
-		spans[n] = span.Key(l.changes[i].Key())
-	}
-	found, err := l.routes.find(ctx, spans)
+	stores, err := l.routes.leaders(ctx, len(l.later), func(n int) []byte { return l.changes[l.later[n]].Key() })
 	shares := map[uint64][]int{}
-	for n, routes := range found {
-		shares[routes[0].Target] = append(shares[routes[0].Target], l.later[n])
+	for n, store := range stores {
+		shares[store] = append(shares[store], l.later[n])
 	}
 	return shares, err
 }

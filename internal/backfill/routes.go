@@ -46,6 +46,43 @@ func (r *routes) find(ctx context.Context, spans []span.Span) ([][]route, error)
 	return found, nil
 }
 
+// leaders returns the store of each of n keys, which must ascend. A lookup has thousands of keys in a few ranges.
+func (r *routes) leaders(ctx context.Context, n int, key func(i int) []byte) ([]uint64, error) {
+	stores, unknown, missed := r.cachedLeaders(n, key)
+	if !missed {
+		return stores, nil
+	}
+	states, err := r.directory.Ranges(ctx, unknown)
+	if err != nil {
+		return nil, err
+	}
+	r.learn(states)
+	stores, _, _ = r.cachedLeaders(n, key)
+	return stores, nil
+}
+
+func (r *routes) cachedLeaders(n int, key func(i int) []byte) (stores []uint64, unknown span.Span, missed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	stores = make([]uint64, n)
+	var last route
+	for i := range stores {
+		if last.Target == 0 || !last.Span.Contains(key(i)) {
+			last = route{}
+			for _, known := range r.known.Overlapping(span.Key(key(i))) {
+				last = known
+			}
+		}
+		if stores[i] = last.Target; last.Target == 0 {
+			if !missed {
+				unknown.Start, missed = key(i), true
+			}
+			unknown.End = span.Key(key(i)).End
+		}
+	}
+	return stores, unknown, missed
+}
+
 // cached also returns one span around all the keys that have no route.
 func (r *routes) cached(spans []span.Span) (found [][]route, unknown span.Span, missed bool) {
 	r.mu.Lock()

@@ -29,6 +29,7 @@ type gatherer struct {
 	feed *feed
 	held *cursor.Batch // Read, but left for the next call.
 	wide bool
+	owns bool // The last batch is not in the cursor's memory.
 	// given is the bytes of the batches so far.
 	given int
 	// release ends the charge for held.
@@ -43,6 +44,7 @@ func (g *gatherer) Next(ctx context.Context) (cursor.Batch, error) {
 
 func (g *gatherer) join(ctx context.Context) (cursor.Batch, error) {
 	g.narrow()
+	g.owns = false
 	joined, err := g.first(ctx)
 	if err != nil || len(joined.Changes) == 0 || !g.feed.askedStores {
 		return joined, err
@@ -50,8 +52,10 @@ func (g *gatherer) join(ctx context.Context) (cursor.Batch, error) {
 	// With a context that has ended, a cursor returns only what it has ready.
 	ready, cancel := context.WithCancel(ctx)
 	cancel()
-	for began, own := time.Now(), false; g.hasRoom(len(joined.Changes)) && time.Since(began) < maxGatherTime; own = true {
-		if !own {
+	for began := time.Now(); g.hasRoom(len(joined.Changes)) && time.Since(began) < maxGatherTime; g.owns = true {
+		if size := min(g.given, wideGatherBytes) + cursor.MaxBatchBytes; g.wide && (!g.owns || cap(joined.Changes) < size) {
+			joined.Changes = append(make([]byte, 0, size), joined.Changes...)
+		} else if !g.owns {
 			joined.Changes = slices.Clone(joined.Changes)
 		}
 		next, err := g.Cursor.Next(ready)

@@ -2,13 +2,16 @@ package serve_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
 )
 
@@ -144,5 +147,48 @@ func TestAcknowledgementsWaitForNothingAndTheLastIsSentOnClosing(t *testing.T) {
 	r.Close()
 	if got := must(c.Consumer(ctx, "c")).TS; got != done {
 		t.Errorf("the consumer is at %s, want %s", got, done)
+	}
+}
+
+// overlappingLookups counts the lookups that begin while another is under way. Until there has been one, it answers slowly.
+type overlappingLookups struct {
+	*front
+	underWay, overlaps atomic.Int64
+}
+
+func (o *overlappingLookups) Previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
+	if o.underWay.Add(1) > 1 {
+		o.overlaps.Add(1)
+	}
+	defer o.underWay.Add(-1)
+	for wait := time.Now(); o.overlaps.Load() == 0 && time.Since(wait) < 100*time.Millisecond; {
+		time.Sleep(time.Millisecond)
+	}
+	values := make([][]byte, len(changes))
+	for i, r := range changes {
+		values[i] = fmt.Append(nil, r.TS())
+	}
+	return values, ctx.Err()
+}
+
+func TestAFeedThatIsFarBehindAsksForTheNextPreviousValuesBeforeItHasSentTheLast(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.minBatch, w.maxBatch = 40, 40
+	const commits = 5000
+	var last client.Timestamp
+	for range commits {
+		last = w.commit(put("k", strings.Repeat("v", 1000)))
+	}
+	stores := &overlappingLookups{}
+	stores.front = w.start(unsharded, func(cfg *serve.Config) { cfg.History = stores })
+	got := 0
+	for c, err := range w.read(w.dial(client.Config{}, stores.front), client.Options{From: new(client.Timestamp(0)), Until: &last, Before: true}).Changes(testContext(t)) {
+		if got++; err != nil || string(c.Before) != fmt.Sprint(c.TS) {
+			t.Fatalf("the change at %s came with %q, and %v", c.TS, c.Before, err)
+		}
+	}
+	if got != commits || stores.overlaps.Load() == 0 {
+		t.Errorf("%d changes came, with %d lookups that overlapped", got, stores.overlaps.Load())
 	}
 }

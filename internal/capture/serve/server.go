@@ -155,6 +155,7 @@ type Server struct {
 	metrics  metrics
 
 	wideGathers   *semaphore.Weighted
+	lookaheads    *semaphore.Weighted
 	parcelRoom    *semaphore.Weighted
 	abridgedScans *scanSlots
 }
@@ -196,6 +197,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 
 		wideGathers:   semaphore.NewWeighted(maxWideGathers),
+		lookaheads:    semaphore.NewWeighted(maxLookaheads),
 		parcelRoom:    semaphore.NewWeighted(maxParcelBytes),
 		abridgedScans: newScanSlots(maxAbridgedScansPerCaller, maxAbridgedScans, cfg.RecountPatience),
 	}

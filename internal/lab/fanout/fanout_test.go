@@ -99,6 +99,18 @@ type meter struct {
 	lags           []time.Duration
 }
 
+func (m *meter) note(b client.Batch) {
+	if b.Checkpoint != nil {
+		m.changes.Add(int64(b.Checkpoint.Count))
+	}
+	if len(b.Changes) > 0 {
+		m.bytes.Add(int64(len(b.Changes)))
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.lags = append(m.lags, time.Since(b.Changes.First().TS().Time()))
+	}
+}
+
 func (m *meter) reset() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -132,16 +144,9 @@ func (s *site) read(m *meter, n int, options func(i int) client.Options) (wait f
 			}
 			defer r.Close()
 			for b, err := range r.Batches(s.ctx) {
-				if s.check(err); len(b.Changes) > 0 {
-					m.bytes.Add(int64(len(b.Changes)))
-					m.mu.Lock()
-					m.lags = append(m.lags, time.Since(b.Changes.First().TS().Time()))
-					m.mu.Unlock()
-				}
-				if b.Checkpoint != nil {
-					if m.changes.Add(int64(b.Checkpoint.Count)); o.Until == nil && time.Since(b.Checkpoint.TS.Time()) < time.Second {
-						caughtUp()
-					}
+				s.check(err)
+				if m.note(b); b.Checkpoint != nil && o.Until == nil && time.Since(b.Checkpoint.TS.Time()) < time.Second {
+					caughtUp()
 				}
 				b.Release()
 			}
