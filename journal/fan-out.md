@@ -22,7 +22,8 @@ Both halves produce the same thing: a list of *refs*, each with a change's offse
 | The index is a file beside its segment, which a restart deletes | A new format of segment | Earlier logs open unchanged, and the index's form can change at any time |
 | The index is on disk | A cache in memory | At 500,000 changes a second, 30 s of indexes are about 400 MB. A crowd spreads out, and each miss would read 8 MiB again |
 | Segments are indexed as they end, once the node has had a narrow feed | Always; or only on demand | Nodes without narrow feeds pay nothing. On demand alone, a single narrow reader would still read everything |
-| One list by key serves partitions too | A second list by hash | A partition goes through 25 bytes for each change in place of 640, and any count of partitions works |
+| One list by key serves partitions too | A second list by hash | A partition goes through 40 bytes for each change in place of 640, and any count of partitions works |
+| Entries have a fixed size, and their key's hash | Varints, in 25 bytes. That was our first version | Decoding and hashing cost 85 ns for each entry and partition, on a busy machine |
 | A reader joins the router before it has caught up | When it reaches the end | A thousand readers cannot all read faster than the log is written, so none might ever reach the end |
 | A cursor measures its own share of the log | Guess from its keys | `prefix=load/` is often all the data, and then refs and indexes are pure cost |
 

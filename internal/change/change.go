@@ -164,6 +164,14 @@ func (p Partition) Contains(key []byte) bool {
 	return p.Of <= 1 || PartitionOf(key, p.Of) == p.Index
 }
 
+// HasHash is Contains for a key whose XXH64 is known.
+func (p Partition) HasHash(hash uint64) bool {
+	if p.Of&(p.Of-1) == 0 { // A division would cost more than all else in a look at an index.
+		return p.Of == 0 || uint32(hash)&(p.Of-1) == p.Index
+	}
+	return uint32(hash%uint64(p.Of)) == p.Index
+}
+
 // PartitionOf returns the index of key's partition, of so many.
 func PartitionOf(key []byte, of uint32) uint32 {
 	if of <= 1 {

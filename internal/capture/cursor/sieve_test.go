@@ -43,7 +43,7 @@ func longTenant(i int) string { return fmt.Sprintf("b%s/%02d/", strings.Repeat("
 func tenant(i int) string     { return fmt.Sprintf("a/%02d/", i) }
 
 func tenantsWorld(t *testing.T) (w *world, read *atomic.Int64) {
-	w, read = newWorld(t, 4<<20), new(atomic.Int64)
+	w, read = newWorld(t, 8<<20), new(atomic.Int64)
 	w.must(w.shard.Close())
 	w.cfg.FS, w.cfg.PendingBytes = countedFS{w.fs, read}, 1<<20
 	w.open()
@@ -52,7 +52,7 @@ func tenantsWorld(t *testing.T) (w *world, read *atomic.Int64) {
 
 func (w *world) tenantsWrite(transactions int) {
 	for i := range transactions {
-		w.commit(90, fmt.Sprint(tenant(i%tenants), i), fmt.Sprint(longTenant(i*7%tenants), i))
+		w.commit(170, fmt.Sprint(tenant(i%tenants), i), fmt.Sprint(longTenant(i*7%tenants), i))
 		if i%5 == 0 {
 			w.settle()
 		}
@@ -61,7 +61,10 @@ func (w *world) tenantsWrite(transactions int) {
 }
 
 func narrowRequests(i int) []Request {
-	return []Request{{Keys: prefixes(tenant(i))}, {Keys: prefixes(tenant(i), tenant(i+40))}, {Partition: change.Partition{Index: uint32(i), Of: tenants}}}
+	return []Request{
+		{Keys: prefixes(tenant(i))}, {Keys: prefixes(tenant(i), tenant(i+40))}, {Partition: change.Partition{Index: uint32(i), Of: tenants}},
+		{Keys: prefixes("a"), Partition: change.Partition{Index: uint32(i), Of: 64}},
+	}
 }
 
 func TestNarrowReadersThatGoBackReadLittleOfTheLog(t *testing.T) {

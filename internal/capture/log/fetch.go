@@ -12,7 +12,7 @@ import (
 )
 
 // maxGapBytes between two changes cost less to read than a second call does.
-const maxGapBytes = 2 << 10
+const maxGapBytes = 4 << 10
 
 // A Ref says where one change lies in the log. It keeps no memory alive.
 type Ref struct {

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -18,23 +18,24 @@ import (
 // An index lists the changes of a segment that has ended, by key. Its file is a directory, and then the pages that this lists.
 // It is scratch: Open deletes it, and it is built again when it is wanted. So its form can change at any time.
 //
-// A line of the directory has the page's end and checksum, and the length and the first bytes of its first key. An entry of a page has
-// a digest in 8 bytes, and then as varints the offset within the segment, the size, the timestamp above the segment's start,
-// how much of the key is as in the entry before, and the length of the rest of the key, which follows.
+// A line of the directory has the page's end and checksum, and the length and the first bytes of its first key. A page has its entries, and then
+// their keys. An entry is the key's hash, the digest and the timestamp in 8 bytes each, and the offset within the segment and the size in 4.
+// A key is two varints, for how much of it is as in the key before and for the length of the rest, and then that rest.
 type index struct {
 	// end and through are where the segment ended when it was indexed.
 	end     Offset
 	through change.Position
 
-	pages    int
-	checksum uint32 // Of the directory.
-	bytes    int64
+	entries, perPage, pages int
+	checksum                uint32 // Of the directory.
+	bytes                   int64
 }
 
 const (
 	maxPages, minPageEntries = 64, 64
 	directoryKeyBytes        = 55
 	directoryLineBytes       = 4 + 4 + 1 + directoryKeyBytes
+	entryBytes               = 32
 	buildReadBytes           = 256 << 10
 )
 
@@ -168,20 +169,23 @@ func (l *Log) buildIndex(s *segment, end Offset) (*index, []byte) {
 	slices.SortFunc(order, func(a, b uint32) int { return bytes.Compare(keyOf(&entries[a]), keyOf(&entries[b])) })
 
 	perPage := max(minPageEntries, (len(order)+maxPages-1)/maxPages)
-	ix.pages = (len(order) + perPage - 1) / perPage
-	file := make([]byte, ix.pages*directoryLineBytes, ix.pages*directoryLineBytes+32*len(order))
+	ix.entries, ix.perPage, ix.pages = len(order), perPage, (len(order)+perPage-1)/perPage
+	file := make([]byte, ix.pages*directoryLineBytes, ix.pages*directoryLineBytes+(entryBytes+8)*len(order))
 	for page := range ix.pages {
 		start, members := len(file), order[page*perPage:min((page+1)*perPage, len(order))]
+		for _, i := range members {
+			e := &entries[i]
+			file = binary.LittleEndian.AppendUint64(file, xxhash.Sum64(keyOf(e)))
+			file = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(file, e.Digest), uint64(e.TS))
+			file = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(file, uint32(e.At-s.base)), e.Bytes)
+		}
 		var previous []byte
 		for _, i := range members {
-			e, key, shared := &entries[i], keyOf(&entries[i]), 0
+			key, shared := keyOf(&entries[i]), 0
 			for shared < min(len(key), len(previous)) && key[shared] == previous[shared] {
 				shared++
 			}
-			file = binary.LittleEndian.AppendUint64(file, e.Digest)
-			for _, n := range [...]uint64{uint64(e.At - s.base), uint64(e.Bytes), uint64(e.TS - s.from), uint64(shared), uint64(len(key) - shared)} {
-				file = binary.AppendUvarint(file, n)
-			}
+			file = binary.AppendUvarint(binary.AppendUvarint(file, uint64(shared)), uint64(len(key)-shared))
 			file, previous = append(file, key[shared:]...), key
 		}
 		line := file[page*directoryLineBytes:][:directoryLineBytes]
@@ -220,27 +224,30 @@ func (l *Log) eachFrame(s *segment, end Offset, visit func(Frame, Offset)) error
 	return nil
 }
 
-// eachEntry visits those of a page, until visit returns false. The key is valid during the call. It reports whether the page is well formed.
-func eachEntry(page []byte, s *segment, visit func(Ref, []byte) bool) bool {
-	key := make([]byte, 0, 64)
-	for len(page) > 8 {
-		digest, fields := binary.LittleEndian.Uint64(page), [5]uint64{}
-		page = page[8:]
-		for i := range fields {
-			var n int
-			if fields[i], n = binary.Uvarint(page); n <= 0 {
+// eachEntry visits those of a page's n entries that pass the filter, until visit returns false. It reports whether the page is well formed.
+// With a filter of all keys it looks only at their hashes.
+func eachEntry(page []byte, n int, base Offset, filter Filter, visit func(Ref) bool) bool {
+	if len(page) < n*entryBytes {
+		return false
+	}
+	keys, key, everyKey := page[n*entryBytes:], make([]byte, 0, 64), filter.Keys.Whole()
+	for i := range n {
+		if !everyKey {
+			shared, a := binary.Uvarint(keys)
+			rest, b := binary.Uvarint(keys[max(a, 0):])
+			if a <= 0 || b <= 0 || shared > uint64(len(key)) || rest > uint64(len(keys)-a-b) {
 				return false
 			}
-			page = page[n:]
+			key, keys = append(key[:shared], keys[a+b:][:rest]...), keys[a+b:][rest:]
 		}
-		shared, rest := fields[3], fields[4]
-		if shared > uint64(len(key)) || rest > uint64(len(page)) || fields[1] > math.MaxUint32 {
-			return false
+		e := page[i*entryBytes:][:entryBytes]
+		if !filter.Partition.HasHash(binary.LittleEndian.Uint64(e)) || !everyKey && !filter.Keys.Contains(key) {
+			continue
 		}
-		key, page = append(key[:shared], page[:rest]...), page[rest:]
-		if !visit(Ref{s.base + Offset(fields[0]), s.from + timestamp.TS(fields[2]), digest, uint32(fields[1])}, key) {
-			return true
+		at, ts := base+Offset(binary.LittleEndian.Uint32(e[24:])), timestamp.TS(binary.LittleEndian.Uint64(e[16:]))
+		if !visit(Ref{at, ts, binary.LittleEndian.Uint64(e[8:]), binary.LittleEndian.Uint32(e[28:])}) {
+			break
 		}
 	}
-	return len(page) == 0
+	return true
 }

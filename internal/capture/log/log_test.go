@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -324,13 +325,12 @@ func FuzzOpenSegment(f *testing.F) {
 }
 
 func FuzzIndexPage(f *testing.F) {
-	f.Add([]byte("digest..\x01\x20\x05\x00\x03keydigest..\x21\x20\x06\x02\x01g"))
-	f.Fuzz(func(t *testing.T, page []byte) {
-		eachEntry(page, &segment{base: 1}, func(_ Ref, key []byte) bool {
-			if len(key) > len(page) {
-				t.Fatalf("a key of %d bytes came from a page of %d", len(key), len(page))
-			}
-			return true
-		})
+	f.Add(append(make([]byte, 2*entryBytes), "\x00\x03key\x02\x01g"...), uint8(2))
+	f.Fuzz(func(t *testing.T, page []byte, n uint8) {
+		visited := 0
+		eachEntry(page, int(n), 1, Filter{Keys: span.Prefixes([]byte("k"))}, func(Ref) bool { visited++; return true })
+		if visited*entryBytes > len(page) {
+			t.Fatalf("%d entries came from a page of %d bytes", visited, len(page))
+		}
 	})
 }

@@ -64,8 +64,8 @@ func (l *Log) Pick(p *Picked, after timestamp.TS, filter Filter, build bool, buf
 		return Unindexed, end
 	}
 	refs, whole := p.Refs, true
-	sound := l.search(s, ix, filter.Keys, buf, func(ref Ref, key []byte) bool {
-		if ref.At >= at && ref.TS > after && filter.Partition.Contains(key) && filter.Keys.Contains(key) {
+	sound := l.search(s, ix, filter, buf, func(ref Ref) bool {
+		if ref.At >= at && ref.TS > after {
 			if whole = len(refs) < MaxRefs; whole {
 				refs = append(refs, ref)
 			}
@@ -80,8 +80,8 @@ func (l *Log) Pick(p *Picked, after timestamp.TS, filter Filter, build bool, buf
 	return Extended, end
 }
 
-// search visits the entries of the pages that may have some of keys, until visit returns false. It reports whether what it read was sound.
-func (l *Log) search(s *segment, ix *index, keys span.Set, buf []byte, visit func(Ref, []byte) bool) bool {
+// search visits the entries that pass the filter, until visit returns false. It reports whether what it read was sound.
+func (l *Log) search(s *segment, ix *index, filter Filter, buf []byte, visit func(Ref) bool) bool {
 	file, err := l.cfg.FS.Open(l.indexPath(s.base))
 	if err != nil {
 		return false
@@ -99,7 +99,8 @@ func (l *Log) search(s *segment, ix *index, keys span.Set, buf []byte, visit fun
 		line := directory[page*directoryLineBytes:]
 		return line[9:][:line[8]]
 	}
-	spans, more := keys.Spans(), true
+	cut := func(bound []byte) []byte { return bound[:min(len(bound), directoryKeyBytes)] }
+	spans, more := filter.Keys.Spans(), true
 	for page := 0; sound && more && page < ix.pages; page++ {
 		line := directory[page*directoryLineBytes:]
 		end := binary.LittleEndian.Uint32(line)
@@ -110,9 +111,14 @@ func (l *Log) search(s *segment, ix *index, keys span.Set, buf []byte, visit fun
 		if len(spans) == 0 {
 			break
 		}
-		if lowest := spans[0].Start; page+1 == ix.pages || bytes.Compare(lowest[:min(len(lowest), directoryKeyBytes)], firstKey(page+1)) <= 0 {
+		sp, last := spans[0], page+1 == ix.pages
+		if last || bytes.Compare(cut(sp.Start), firstKey(page+1)) <= 0 {
+			within := filter
+			if bytes.Compare(sp.Start, firstKey(page)) <= 0 && (len(sp.End) == 0 || !last && bytes.Compare(firstKey(page+1), cut(sp.End)) < 0) {
+				within.Keys = span.Set{} // The span has all of the page.
+			}
 			buf, sound = read(buf, start, end, binary.LittleEndian.Uint32(line[4:]))
-			sound = sound && eachEntry(buf, s, func(ref Ref, key []byte) bool { more = visit(ref, key); return more })
+			sound = sound && eachEntry(buf, min(ix.perPage, ix.entries-page*ix.perPage), s.base, within, func(ref Ref) bool { more = visit(ref); return more })
 		}
 		start = end
 	}
