@@ -22,12 +22,15 @@ Sizes:
   --stores N
   --stores-per-host N    (4)
   --stores-per-rack N    (8)
+  --zones                put the racks, control's nodes and capture's in three zones
   --ranges-per-store N   (375)
   --rate-per-store N     commits offered each second (625)
   --control-hosts N      1 or 3 (3)
   --shards N             of capture, each with two nodes (one for each 100 stores)
   --capture-hosts N      (one for each shard)
   --capture-disk SIZE    for each capture node (3GiB)
+  --capture-memory SIZE  for each capture node (its default)
+  --decision-log MODE    off, shadow or on (that of a new cluster)
   --consumer-hosts N     that the three consumers share (one for each shard, and at most 3)
   --partitions N         processes into which each consumer is divided (1)
   --commit PROTOCOL      sequenced or two-phase (as the cluster tells its writers)
@@ -39,7 +42,7 @@ Phases, in seconds and in this order. Multiples of 5 fit the readings of CPU and
   --warm-up S            (10)
   --steady S             (60)
   --profile              10 s in which a store, a capture node and control are profiled. They are
-                         profiled again at the end of --overload, and every 20 s of --lost-rack
+                         profiled again at the end of --overload, and every 20 s of --lost-rack and --lost-zone
   --stall S              one consumer reads nothing, and then has half as long to catch up.
                          To send it to the stores, give less --capture-disk than those
                          seconds fill: 0.35 MB a second for each store of a shard
@@ -51,6 +54,9 @@ Phases, in seconds and in this order. Multiples of 5 fit the readings of CPU and
   --locks S              old and orphaned locks
   --lost-oracle S        the oracle's node is frozen, and stays so
   --lost-rack S          the stores of the second rack are killed, and stay down
+  --lost-zone S          all nodes of the oracle's zone are killed, and stay down. It needs --zones,
+                         and does not go with --lost-oracle
+  --busy-control N       from the middle of --lost-oracle on, N busy loops run on each of control's hosts
 
 Limits, in seconds:
   --set-up S             for the cluster to start and scatter its ranges (300)
@@ -72,6 +78,7 @@ commas() { local IFS=,; echo "$*"; }
 
 read_arguments() {
 	list='' me='' commit='' data='' out='' binary=$(dirname "$0")/../bin/rangefeed show=0 profile=0 capture_disk=3GiB
+	zones=0 lost_zone=0 busy_control=0 capture_memory='' decision_log=''
 	stores=0 stores_per_host=4 stores_per_rack=8 ranges_per_store=375 rate_per_store=625
 	control_hosts=3 shards=0 capture_hosts=0 consumer_hosts=0 partitions=1 generators=0
 	warm_up=10 steady=60 stall=0 peak=0 surge=60 stock=0 busy_retry_ms=0 overload=0 splits=0 locks=0 lost_oracle=0 lost_rack=0 set_up=300 give_up=30
@@ -80,12 +87,12 @@ read_arguments() {
 		shift
 		case $flag in
 		-h | --help) usage; exit ;;
-		--show | --profile | --stock) printf -v "$name" 1; continue ;;
+		--show | --profile | --stock | --zones) printf -v "$name" 1; continue ;;
 		--hosts) name=list ;;
-		--me | --data | --out | --binary | --capture-disk | --commit) ;;
+		--me | --data | --out | --binary | --capture-disk | --capture-memory | --decision-log | --commit) ;;
 		--stores | --stores-per-host | --stores-per-rack | --ranges-per-store | --rate-per-store | --control-hosts | --shards | \
 			--capture-hosts | --consumer-hosts | --generators | --warm-up | --steady | --stall | --peak | --surge | --busy-retry-ms | \
-			--partitions | --overload | --splits | --locks | --lost-oracle | --lost-rack | --set-up | --give-up)
+			--partitions | --overload | --splits | --locks | --lost-oracle | --lost-rack | --lost-zone | --busy-control | --set-up | --give-up)
 			[[ ${1-} =~ ^[1-9][0-9]*$ ]] || die "$flag wants a whole number above 0" ;;
 		*) die "there is no option $flag; try --help" ;;
 		esac
@@ -113,6 +120,8 @@ lay_out() {
 	((racks >= 3)) || die "three replicas need three racks; lower --stores-per-rack"
 	((control_hosts == 1 || control_hosts == 3)) || die "--control-hosts must be 1 or 3"
 	((!lost_oracle || control_hosts == 3)) || die "--lost-oracle needs three control hosts"
+	((!lost_zone || zones && !lost_oracle && control_hosts == 3)) || die "--lost-zone needs --zones and three control hosts, and does not go with --lost-oracle"
+	((!busy_control || lost_oracle)) || die "--busy-control needs --lost-oracle"
 	((generators)) || generators=$(($(ceil "$rate" $((8000 * load_hosts))) * load_hosts))
 	reporter=${hosts[first_consumer]}
 
@@ -136,7 +145,7 @@ role_of() {
 
 # Each phase gets its first second in from[], and its window, as bench takes it, in window[].
 plan_phases() {
-	declare -gA from window
+	declare -gA from until window
 	duration=0
 	add_phase warm-up "$warm_up" 0
 	add_phase steady "$steady" 0
@@ -155,13 +164,14 @@ plan_phases() {
 	add_phase locks "$locks" $((splits ? pause_seconds : 0))
 	add_phase lost-oracle "$lost_oracle" $((splits || locks ? pause_seconds : 0))
 	add_phase lost-rack "$lost_rack" $((splits || locks || lost_oracle ? pause_seconds : 0))
+	add_phase lost-zone "$lost_zone" "$pause_seconds"
 }
 
 add_phase() {
 	(($2)) || return 0
 	from[$1]=$((duration + $3))
 	duration=$((duration + $3 + $2))
-	window[$1]=${from[$1]}s-${duration}s
+	until[$1]=$duration window[$1]=${from[$1]}s-${duration}s
 }
 
 # launch NAME COMMAND... runs a process that is stopped when the script ends.
@@ -173,9 +183,12 @@ launch() {
 	disown
 }
 
+# launch_node NAME ROLE PORT ZONE FLAGS...
 launch_node() {
-	local name=$1 verb=$2 port=$3
-	shift 3
+	local name=$1 verb=$2 port=$3 zone=$(($4 % 3))
+	shift 4
+	((!zones)) || set -- --zone "z$zone" "$@"
+	zone_of[$name]=$zone
 	nodes[$name]=$me:$port
 	launch "$name" "$binary" "$verb" --insecure --data "$work/$name" --listen "$bind:$port" --advertise "$me:$port" "$@"
 }
@@ -226,16 +239,17 @@ start_nodes() {
 	control)
 		local peering=()
 		((control_hosts == 1)) || peering=(--peers "$peers" --peer-listen "$bind:$peer_port" --peer-advertise "$me:$peer_port")
-		launch_node control control "$control_port" "${peering[@]}" ;;
+		launch_node control control "$control_port" "$index" "${peering[@]}" ;;
 	capture)
 		for i in "${!captures[@]}"; do
 			[[ ${captures[i]%:*} == "$me" ]] || continue
-			launch_node "capture$i" capture "${captures[i]##*:}" --control "$control" --shard "$((i % shards))/$shards" --disk "$capture_disk"
+			launch_node "capture$i" capture "${captures[i]##*:}" $((i % shards + i / shards)) --control "$control" --shard "$((i % shards))/$shards" \
+				--disk "$capture_disk" ${capture_memory:+--memory "$capture_memory"}
 		done ;;
 	store)
 		local first=$(((index - first_store) * stores_per_host))
 		for ((i = first; i < first + stores_per_host && i < stores; i++)); do
-			launch_node "store$i" store $((store_port + i - first)) --control "$control" --rack "r$((i / stores_per_rack))"
+			launch_node "store$i" store $((store_port + i - first)) $((i / stores_per_rack)) --control "$control" --rack "r$((i / stores_per_rack))"
 			((i / stores_per_rack != 1)) || doomed+=("store$i")
 		done ;;
 	esac
@@ -258,6 +272,7 @@ prepare() {
 			sleep 0.2
 		done
 	done
+	[[ ! $decision_log ]] || "$binary" decision-log "$decision_log" --control "$control" >&2
 	# Generators need longer to connect and to learn the ranges of a larger cluster.
 	echo $(($(date +%s) + 5 + stores / 40 + generators * ranges / 500000)) >"$work/start"
 	mv "$work/start" "$work/gathered/start"
@@ -338,7 +353,36 @@ keep_readings() {
 	wait
 }
 
-is_oracle() { [[ $role == control && $(web "http://$me:$control_port/metrics") == *$'\nrangefeed_control_oracle 1'* ]]; }
+has_oracle() { [[ $(web "http://$1:$control_port/metrics") == *$'\nrangefeed_control_oracle 1'* ]]; }
+is_oracle() { [[ $role == control ]] && has_oracle "$me"; }
+
+# lose PHASE NAME... kills those of this host's nodes when the phase begins.
+lose() {
+	local phase=$1 name after
+	shift
+	sleep_until "${from[$phase]}"
+	for name; do
+		[[ ${running[$name]-} ]] || continue
+		kill -KILL "${running[$name]}" || true
+		unset "running[$name]"
+	done
+	for ((after = 2; from[$phase] + after + profile_seconds <= until[$phase]; after += 2 * profile_seconds)); do
+		take_profile "$phase+$after" $((from[$phase] + after))
+	done
+}
+
+lose_oracles_zone() {
+	local zone name lost=()
+	((${#nodes[@]})) || return 0
+	sleep_until $((from[lost-zone] - 2))
+	for zone in 0 1 2; do
+		! has_oracle "${hosts[zone]}" || break
+	done
+	for name in "${!zone_of[@]}"; do
+		((zone_of[$name] != zone)) || lost+=("$name")
+	done
+	lose lost-zone "${lost[@]}"
+}
 
 # take_profile PHASE SECOND profiles from that second of the run on.
 take_profile() {
@@ -367,7 +411,7 @@ freeze() {
 }
 
 play_phases() {
-	local name before after
+	local i before
 	sleep_until "${from[steady]}"
 	before=$(cpu_ticks)
 	sleep_until $((from[steady] + steady))
@@ -384,16 +428,12 @@ play_phases() {
 		kill -STOP "${running[control]}"
 		frozen=1
 	fi
-	if ((lost_rack)); then
-		sleep_until "${from[lost-rack]}"
-		for name in "${doomed[@]}"; do
-			kill -KILL "${running[$name]}" || true
-			unset "running[$name]"
-		done
-		for ((after = 2; after + profile_seconds <= lost_rack; after += 2 * profile_seconds)); do
-			take_profile "lost-rack+$after" $((from[lost-rack] + after))
-		done
+	if ((busy_control)) && [[ $role == control ]]; then
+		sleep_until $((from[lost-oracle] + lost_oracle / 2))
+		for ((i = 0; i < busy_control; i++)); do launch "busy$i" bash -c 'while :; do :; done'; done
 	fi
+	((!lost_rack)) || lose lost-rack "${doomed[@]}"
+	((!lost_zone)) || lose_oracles_zone
 	sleep_until "$duration"
 }
 
@@ -434,7 +474,7 @@ report() {
 	local results=$work/gathered/results files name windows=() status=0
 	local wanted=$((generators + ${#consumers[@]} * partitions + 1 + ${#hosts[@]}))
 	until files=("$results"/*) && ((${#files[@]} >= wanted || $(date +%s) > results_due + 20)); do sleep 0.2; done
-	for name in warm-up steady profiled stalled catching-up overload after-overload "${overloads[@]}" "${overloads[@]/#/after-}" lost-oracle lost-rack; do # The generators name the other windows.
+	for name in warm-up steady profiled stalled catching-up overload after-overload "${overloads[@]}" "${overloads[@]/#/after-}" lost-oracle lost-rack lost-zone; do # The generators name the other windows.
 		[[ ! ${window[$name]-} ]] || windows+=(--window "$name=${window[$name]}")
 	done
 	{
@@ -484,7 +524,7 @@ main() {
 	[[ $me != 127.* ]] || bind=$me # Loopback addresses stand for hosts on one machine.
 
 	shopt -s nullglob
-	declare -gA running=() nodes=()
+	declare -gA running=() nodes=() zone_of=()
 	parts=() doomed=() frozen=''
 	[[ ! -e $out/results ]] || die "$out has the results of another run; move them, or give another --out"
 	mkdir -p "$data" "$out/results" "$out/readings"

@@ -21,6 +21,8 @@ import (
 // benchGCPercent trades memory for CPU, which the load shares with the cluster.
 const benchGCPercent = 400
 
+const stallsUsage = "take time from the local nodes of these roles, as shared machines do, in stalls of this median length, such as store,capture=3ms"
+
 func init() { register(newBench) }
 
 func newBench() *cobra.Command {
@@ -110,6 +112,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.IntVar(&cfg.Local.Shards, "shards", 1, "shards that they divide the keys into")
 	f.Var((*byteSize)(&cfg.HeldBytes), "held", "old rows to put on each of its stores before the run")
 	f.Var(&cfg.Local.DecisionLog, "decision-log", "its log of decisions: off, shadow or on (default: that of a new cluster)")
+	f.Var(&cfg.Stalls, "stalls", stallsUsage)
 	f.BoolVar(&cfg.Local.TLS, "tls", false, "run the local cluster with mutual TLS")
 	f.StringVar(&cfg.PreviousBinary, "previous-binary", "", "start the local nodes with the release in this `FILE`, for rolling-upgrade")
 	f.Var((*byteSize)(&cfg.CaptureMemory), "capture-memory", "their --memory, if not the default")
@@ -142,7 +145,7 @@ func warnOfUnusedBenchFlags(cmd *cobra.Command, scenario string, cfg bench.Confi
 	ofCaptures := []string{"shards", "capture-memory", "capture-disk"}
 	existing := len(cfg.Existing.Control) > 0
 	if existing {
-		warnOfUnused(cmd, "on the existing cluster of --control", append(ofCaptures, "binary", "data", "stores", "racks", "decision-log", "tls")...)
+		warnOfUnused(cmd, "on the existing cluster of --control", append(ofCaptures, "binary", "data", "stores", "racks", "decision-log", "stalls", "tls")...)
 	} else {
 		warnOfUnused(cmd, "without --control", "capture", "certs")
 	}

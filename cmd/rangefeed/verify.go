@@ -69,6 +69,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.IntVar(&cfg.Racks, "racks", 0, "number of racks among the stores (default: each is a rack of its own)")
 	f.IntVar(&cfg.Captures, "captures", cfg.Captures, "number of capture nodes; with 0, the bank tests the store alone")
 	f.IntVar(&cfg.Shards, "shards", cfg.Shards, "number of shards among the capture nodes")
+	f.Var(&cfg.Stalls, "stalls", stallsUsage)
 	f.StringVar(&cfg.DecisionLog, "decision-log", "", "`MODE` of the log of decisions: off, shadow, on, or switching among those (default: that of a new cluster)")
 	f.BoolVar(&cfg.Soak, "soak", false, "also check that memory, disk, goroutines and file descriptors end level")
 	f.StringVar(&cfg.PreviousBinary, "previous-binary", "", "begin with the release in this `FILE`, and upgrade, roll back and upgrade again under the load")

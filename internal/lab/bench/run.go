@@ -44,6 +44,8 @@ type Config struct {
 	OwnCores int
 	// RoundTrip, if set, is added to every round trip to a local node.
 	RoundTrip time.Duration
+	// Stalls take time from the local nodes, from the start of the load.
+	Stalls cluster.Stalls
 	Writing
 	// Only, if set, names the disturbances to play, with commas between them.
 	Only string
@@ -106,6 +108,9 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 		where = fmt.Sprintf("%d stores, %d ranges, %d control and %d capture nodes, all on this machine", cfg.Local.Stores, cfg.Ranges, cfg.Local.Controls, cfg.Local.Captures)
 		if cfg.OwnCores > 0 {
 			where += fmt.Sprintf(" but for %d cores that the clients have", cfg.OwnCores)
+		}
+		if len(cfg.Stalls.Roles) > 0 {
+			where += ", with stalls of " + cfg.Stalls.String()
 		}
 		if cfg.Local.Binary != "" {
 			where += ", run by " + filepath.Base(cfg.Local.Binary)
@@ -294,6 +299,9 @@ func (st *stage) play(ctx context.Context, sc Scenario, progress io.Writer) erro
 	all.Go(func() error { st.ShowProgress(reading, progress); return nil })
 	all.Go(func() error {
 		writers, writing := errgroup.WithContext(reading)
+		if st.cluster != nil { // Its context ends when the writers have.
+			all.Go(func() error { st.cluster.Stall(writing, st.cfg.Stalls, st.seed()); return nil })
+		}
 		for i := range st.plan.Generators {
 			writers.Go(func() error {
 				if st.clients == nil {

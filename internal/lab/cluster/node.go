@@ -50,6 +50,9 @@ type process struct {
 	cmd    *exec.Cmd
 	told   atomic.Bool // Whether we asked it to exit.
 	exited chan struct{}
+
+	pausing sync.Mutex
+	paused  bool
 }
 
 func (p *process) running() bool {
@@ -203,10 +206,19 @@ func (n *Node) Pause() {
 
 // BeginPause does not wait, so that several nodes can be frozen in one moment.
 // The node runs on until one of its threads has taken the signal, which on a busy machine can take long.
-func (n *Node) BeginPause() { n.current().signal(syscall.SIGSTOP) }
+func (n *Node) BeginPause() { n.current().pause(true, syscall.SIGSTOP) }
 
 // Resume wakes a paused node.
-func (n *Node) Resume() { n.current().signal(syscall.SIGCONT) }
+func (n *Node) Resume() { n.current().pause(false, syscall.SIGCONT) }
+
+func (p *process) pause(paused bool, s syscall.Signal) {
+	if p != nil {
+		p.pausing.Lock()
+		defer p.pausing.Unlock()
+		p.paused = paused
+		p.signal(s)
+	}
+}
 
 // Crashed returns an error if the node's latest process exited without being told to.
 func (n *Node) Crashed() error {

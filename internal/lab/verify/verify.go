@@ -80,6 +80,8 @@ type Config struct {
 	Restore bool
 	// DecisionLog is one of DecisionLogModes. If it is empty, the clusters keep their default.
 	DecisionLog string
+	// Stalls go on beside the faults.
+	Stalls cluster.Stalls
 
 	Binary   string    // Default: the running one.
 	Dir      string    // Default: a temporary one. It must be empty.
@@ -127,6 +129,7 @@ func (c Config) Command() string {
 	flag("soak", c.Soak, d.Soak)
 	flag("previous-binary", c.PreviousBinary, d.PreviousBinary)
 	flag("decision-log", c.DecisionLog, d.DecisionLog)
+	flag("stalls", c.Stalls.String(), "")
 	flag("restore", c.Restore, d.Restore)
 	return line
 }
@@ -216,6 +219,7 @@ func record(ctx context.Context, cfg Config, dir string) ([]*history.History, []
 	}
 	soak.Go(func() { switchDecisionLog(loaded, cfg, w, rig) })
 	soak.Go(func() { watchJoin(loaded, cfg, w, rig.Captures) })
+	soak.Go(func() { rig.Stall(stormy, cfg.Stalls, cfg.Seed) })
 	plan := fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak, Clients: w,
 		Exited: func(err error) { w.Expect(history.NoExit, err) },
 		Injected: func(kind, detail string, lasted time.Duration) {
