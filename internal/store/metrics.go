@@ -98,6 +98,8 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge("pending_votes", "Votes that the oracle has yet to get or to answer.", func(s stats) uint64 { return uint64(s.Parts.Pending) })
 	gauge("parts_in_doubt", "Parts of sequenced commits that hold the checkpoint until the other parts have answered.", func(s stats) uint64 { return uint64(s.Parts.InDoubt) })
 	counter("parts_stamped", "Parts that got a commit timestamp from the oracle.", func(s stats) uint64 { return s.Parts.Stamped })
+	counter("parts_voting_milliseconds", "The time of the stamped parts from their locks to their stamps. It includes the wait for the other parts.", func(s stats) uint64 { return uint64(s.Parts.Voting.Milliseconds()) })
+	counter("parts_committing_milliseconds", "Their time from their stamps to their answers.", func(s stats) uint64 { return uint64(s.Parts.Committing.Milliseconds()) })
 	counter("parts_dropped", "Parts that were rolled back because another part was refused or late, or because they could not vote.", func(s stats) uint64 { return s.Parts.Dropped })
 	counter("parts_sealed", "Parts that had to ask the other parts for their outcome, after a fault or a change of leader.", func(s stats) uint64 { return s.Parts.Sealed })
 	counter("parts_refused", "Parts refused for want of a session with the oracle, or of room in it.", func(s stats) uint64 { return s.Parts.Refused })

@@ -118,6 +118,13 @@ def main() -> None:
         if name.startswith("rangefeed_capture_usual_store_wait_seconds_sum"):
             print(f"  {name.split(chr(34))[1]:9} {1000 * value / capture[name.replace('_sum', '_count')]:.1f}")
 
+    sums = total(nodes["store"])
+    print("A part's mean time, in ms:", ", ".join(
+        f"{step} {sums[f'rangefeed_store_parts_{step}_milliseconds_total'] / max(sums['rangefeed_store_parts_stamped_total'], 1):.0f}" for step in ("voting", "committing")))
+    for name in ("rangefeed_capture_join_frontier_age_seconds", "rangefeed_capture_join_age_seconds"):
+        if (histogram := buckets(capture, name + "_bucket")) and histogram[-1][1]:
+            print(f"{name}, in ms: p50 {quantile(histogram, 0.5):.0f}, p99 {quantile(histogram, 0.99):.0f}")
+
     def mean_ms(node: Values, metric: str) -> float:
         return 1000 * node[metric + "_sum"] / max(node[metric + "_count"], 1)
 
