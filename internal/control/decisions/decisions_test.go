@@ -1,0 +1,248 @@
+package decisions
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func TestASuccessorThatHasLaggedTakesTheTailAndPassesItOnBeforeItAnswers(t *testing.T) {
+	inRig(t, func(r *rig) {
+		a, b, c := r.nodes[0], r.nodes[1], r.nodes[2]
+		first := a.claim()
+		c.isolate()
+		d := first.commit()
+		a.crash()
+		c.heal()
+		c.claim().expect(d, d.sure())
+
+		c.crash()
+		b.crash()
+		a.disk, b.disk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		for _, n := range r.nodes {
+			n.start()
+		}
+		a.claim().expect(d, d.sure())
+	})
+}
+
+func TestABatchOnOneDiskIsNotDurableAndEndsItsEpoch(t *testing.T) {
+	inRig(t, func(r *rig) {
+		o := r.nodes[0].claim()
+		o.commit()
+		r.nodes[1].isolate()
+		r.nodes[2].isolate()
+		if d, err := o.stamp(1), <-o.err; o.Durable() >= d.number || !errors.Is(err, ErrStuck) {
+			r.Fatalf("batch %d is durable, and the epoch ends with %v", o.Durable(), err)
+		}
+	})
+}
+
+func TestADeposedOracleMakesNothingDurableThatItsSuccessorHasDenied(t *testing.T) {
+	inRig(t, func(r *rig) {
+		a, b, c := r.nodes[0], r.nodes[1], r.nodes[2]
+		deposed := a.claim()
+		deposed.commit()
+		a.isolate()
+		b.cut.Store(b.Local()) // It knows of the next epoch only from that one's stream.
+		next, late := c.claim(), decision{Name: sequence.Name{Start: deposed.last + 1}}
+		next.expect(late, sequence.Verdict{})
+		d := deposed.stamp(1)
+		if r.settle(); d.Name != late.Name || deposed.Durable() >= d.number {
+			r.Fatalf("%+v has become durable", d)
+		}
+
+		// The void batch is the longest tail, and must stay void.
+		a.crash()
+		a.start()
+		b.cut.Store(nil)
+		a.claim().expect(late, sequence.Verdict{})
+	})
+}
+
+func TestANodeThatHasJustStartedIsNoWitnessOfTheEndOfASegment(t *testing.T) {
+	for name, thirdReturns := range map[string]bool{"the third returns": true, "the third stays away": false} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, func(r *rig) {
+				a, b, c := r.nodes[0], r.nodes[1], r.nodes[2]
+				first := a.claim()
+				first.commit()
+				old := b.disk.CrashClone(vfs.CrashCloneCfg{})
+				c.isolate()
+				d := first.commit()
+				a.crash()
+				b.crash()
+				b.disk = old
+				b.start()
+				c.heal()
+				next := c.claim()
+				next.commit() // New transactions do not wait.
+				if thirdReturns {
+					a.start()
+					next.expect(d, d.sure())
+				} else {
+					next.expect(d, sequence.Verdict{Unsure: true})
+				}
+				if timelines := r.latest().Timelines; (len(timelines) == 1) != thirdReturns {
+					r.Fatalf("the timelines are %v", timelines)
+				}
+			})
+		})
+	}
+}
+
+func TestADamagedCopyIsReplacedAndThenCounts(t *testing.T) {
+	inRig(t, func(r *rig) {
+		a, b, c := r.nodes[0], r.nodes[1], r.nodes[2]
+		first := a.claim()
+		c.isolate()
+		d := first.commit()
+		first.commit()
+		b.crash()
+		names, _ := b.disk.List(dirName)
+		f, err := b.disk.OpenReadWrite(dirName+"/"+slices.Min(names), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			r.Fatal(err)
+		}
+		if _, err := f.WriteAt([]byte("damage"), 30); errors.Join(err, f.Close()) != nil {
+			r.Fatal(err)
+		}
+		b.start()
+		r.settle()
+		a.crash()
+		c.heal()
+		c.claim().expect(d, d.sure())
+	})
+}
+
+func TestWhatIsSettledLeavesMemoryAndTheDisk(t *testing.T) {
+	inRig(t, func(r *rig) {
+		a := r.nodes[0]
+		o := a.claim()
+		r.change(func(record *pb.OracleRecord) { record.Mark += 1 << 30 })
+		first, kept := o.commit(), decision{}
+		for range 80 { // Each has about a megabyte.
+			settled := o.last
+			kept = o.stamp(32 << 10)
+			r.change(func(record *pb.OracleRecord) {
+				record.Timelines = timeline.Chain(record.Timelines).Raise(settled, 0)
+				a.keeper.Tend(record, 0)
+			})
+			time.Sleep(trimInterval)
+		}
+		for _, n := range r.nodes {
+			if memory, disk := n.keeper.Bytes(), n.keeper.files.Load().log.Bytes(); memory > 3<<20 || disk > (spareFiles+3)*fileBytes {
+				r.Errorf("a copy takes %d bytes of memory, and %d of the disk", memory, disk)
+			}
+			n.crash()
+		}
+		for _, n := range r.nodes {
+			n.start()
+		}
+		o = a.claim()
+		o.expect(kept, kept.sure())
+		o.expect(first, sequence.Verdict{Unsure: true})
+		r.change(func(record *pb.OracleRecord) {
+			record.Timelines = timeline.Chain(record.Timelines).Raise(o.last, 0)
+			a.keeper.Tend(record, 0)
+		})
+		if r.settle(); len(r.latest().Segments) != 1 || a.keeper.Bytes() != 0 {
+			r.Errorf("%d bytes are left, and the segments %v", a.keeper.Bytes(), r.latest().Segments)
+		}
+	})
+}
+
+// Faults come in the midst of replication, but only one disk is old or empty at a time.
+func TestAVerdictNeverChangesAndNoDurableStampIsLostThroughRandomFaults(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run("", func(t *testing.T) {
+			inRig(t, func(r *rig) {
+				dice, story := rand.New(rand.NewPCG(seed, 0)), []string{}
+				o := r.nodes[0].claim()
+				var all []decision
+				known := map[timestamp.TS]sequence.Verdict{}
+				for range 12 {
+					victim := r.nodes[dice.IntN(3)]
+					lagging := r.nodes[(o.node.index+1+dice.IntN(2))%3]
+					old := victim.disk.CrashClone(vfs.CrashCloneCfg{})
+					lagging.isolate()
+					from := len(all)
+					for range 1 + dice.IntN(20) {
+						if all = append(all, o.stamp(1+dice.IntN(50))); dice.IntN(8) == 0 {
+							synctest.Wait()
+						}
+					}
+					victim.crash()
+					for _, d := range all[from:] {
+						if d.number <= o.Durable() {
+							known[d.Start] = d.sure()
+						}
+					}
+					fault := []string{"restarts", "has an old disk", "has an empty disk"}[dice.IntN(3)]
+					story = append(story, fault)
+					if strings.Contains(fault, "old") {
+						victim.disk = old
+					} else if strings.Contains(fault, "empty") {
+						victim.disk = vfs.NewCrashableMem()
+					}
+					if victim.start(); lagging != victim {
+						lagging.heal()
+					}
+					o = r.nodes[dice.IntN(3)].claim()
+					for i, got := range <-o.ask(all...) {
+						if want, told := known[all[i].Start]; got.Unsure || told && got != want {
+							r.Fatalf("seed %d, after a node %v: the verdict on %+v is %+v, and was %+v", seed, story, all[i], got, want)
+						}
+						known[all[i].Start] = got
+					}
+					r.settle()
+				}
+			})
+		})
+	}
+}
+
+func TestASwitchTakesEffectBeyondTheMarkAndEachEpochThatMayNeedOneHasASegment(t *testing.T) {
+	t.Parallel()
+	r := &pb.OracleRecord{Epoch: 1, Mark: uint64(timestamp.At(time.Now()))}
+	claim := func() {
+		floor := timestamp.TS(r.Mark)
+		r.Epoch, r.Mark = r.Epoch+1, uint64(floor.Add(time.Second))
+		Claim(r, floor, r.Epoch)
+	}
+	expect := func(segments int, logs, complete bool) {
+		t.Helper()
+		terms := TermsOf(r, r.Epoch, timestamp.TS(r.Mark), 0, DefaultMaxBytes)
+		if len(r.Segments) != segments || r.DecisionLog.Logs(r.Mark) != logs || logs && !terms.Logs || terms.Complete != complete {
+			t.Fatalf("the record is %v, and the terms are %+v", r, terms)
+		}
+	}
+	Switch(r, pb.DecisionLog_MODE_OFF, 1)
+	claim()
+	expect(0, false, false)
+	Switch(r, pb.DecisionLog_MODE_SHADOW, 1)
+	expect(1, false, false)
+	claim()
+	expect(2, true, false)
+	Switch(r, pb.DecisionLog_MODE_ON, 1)
+	claim()
+	expect(3, true, true)
+	r.Lineage = &pb.Lineage{Filling: true}
+	expect(3, true, false)
+	r.Lineage = nil
+	Switch(r, pb.DecisionLog_MODE_OFF, 1)
+	expect(3, true, false)
+	claim()
+	expect(3, false, false)
+}
