@@ -17,10 +17,31 @@ func (o *promptOffice) Take(count uint32) (timestamp.TS, bool) {
 	return o.last, true
 }
 
+// A promptLog has every batch durable at once.
+type promptLog struct {
+	office  *promptOffice
+	batches uint64
+}
+
+func (*promptLog) Terms() Terms                { return Terms{Logs: true, Complete: true} }
+func (l *promptLog) Begin() timestamp.TS       { return l.office.last }
+func (*promptLog) End(timestamp.TS)            {}
+func (l *promptLog) Append(*Batch) uint64      { l.batches++; return l.batches }
+func (l *promptLog) Durable() uint64           { return l.batches }
+func (*promptLog) Publish(*Batch)              {}
+func (*promptLog) Ask([]Name, func([]Verdict)) {}
+
 // BenchmarkTally times the oracle's one goroutine, with 1,000 stores whose messages each have 64 votes.
 func BenchmarkTally(b *testing.B) {
+	b.Run("unlogged", func(b *testing.B) { benchmarkTally(b, 0) })
+	b.Run("logged", func(b *testing.B) { benchmarkTally(b, 1<<28) })
+}
+
+func benchmarkTally(b *testing.B, serial uint64) {
 	const stores, own = 1000, 32
-	q := NewSequencer[int](&promptOffice{last: 1 << 60})
+	office := &promptOffice{last: 1 << 60}
+	q := NewSequencer[int](office)
+	q.Log = &promptLog{office: office}
 	for s := range stores {
 		q.Open(s)
 	}
@@ -32,7 +53,7 @@ func BenchmarkTally(b *testing.B) {
 			for i := range m.Votes {
 				k := sent/stores + i/2
 				owner := (s + i%2*(1+k*31%(stores-1))) % stores
-				m.Votes[i] = Vote{Part: Part{Name: Name{Start: timestamp.TS(1 + k*stores + owner)}, Index: uint8(i % 2), Count: 2}, Mark: m.Mark}
+				m.Votes[i] = Vote{Part: Part{Name: Name{Start: timestamp.TS(1 + k*stores + owner)}, Index: uint8(i % 2), Count: 2}, Mark: m.Mark, Serial: serial}
 			}
 			if err := q.Hear(s, m, now); err != nil {
 				b.Fatal(err)
