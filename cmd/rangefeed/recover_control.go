@@ -47,6 +47,9 @@ func reportControlRecovery(flags adminFlags, _ *client.Admin, result client.Cont
 	for _, store := range result.Stores {
 		lines = append(lines, fmt.Sprintf("store %d at %s, last written at %s", store.ID, store.Address, store.Written.Time().Format(time.RFC3339)))
 	}
+	for _, address := range result.Captures {
+		lines = append(lines, "capture node at "+address+", with the last stamps of the log of decisions")
+	}
 	if len(result.Missing) > 0 {
 		lines = append(lines, "These stores are MISSING, and are given up for good unless you restart them first: "+adminapi.JoinIDs(result.Missing))
 	}

@@ -34,6 +34,8 @@ type ControlRecovery struct {
 	// Stores have offered their directories. Missing are the others that they know of, which would be given up.
 	Stores  []OfferedStore `json:"stores,omitempty"`
 	Missing []uint64       `json:"missing,omitempty"`
+	// Captures are the capture nodes that have offered stamps from the log of decisions, which the stores may not have committed.
+	Captures []string `json:"captures,omitempty"`
 	// LostFrom is where the loss would begin.
 	LostFrom timestamp.TS `json:"lost_from,omitempty"`
 	// UnprovenFiles says that the plan needs the operator's word that each store's file named cluster belongs to its data.

@@ -83,9 +83,11 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 
 	alarm := newAlarm(n.Dir, n.Metrics)
 	c.join = newJoinKeeper(cfg, n, link, alarm)
+	c.join.testimony = c.openTestimony()
 	n.SetCatchUpCheck(c.checkCaughtUp)
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Run(gctx) })
+	g.Go(func() error { c.join.testimony.Run(gctx); return nil })
 	g.Go(func() error { return n.Serve(gctx) })
 	g.Go(func() error { return alarm.record(c.run(gctx)) })
 	if err := g.Wait(); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {

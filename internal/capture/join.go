@@ -8,6 +8,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/join"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/capture/subscriber"
+	"github.com/rangefeed/rangefeed/internal/capture/testimony"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
@@ -15,11 +16,12 @@ import (
 
 // A joinKeeper is what the node's joins have in common, from one subscriber and timeline to the next.
 type joinKeeper struct {
-	cfg     Config
-	node    *node.Node
-	link    *uplink.Link
-	alarm   alarm
-	metrics *subscriber.JoinMetrics
+	cfg       Config
+	node      *node.Node
+	link      *uplink.Link
+	alarm     alarm
+	metrics   *subscriber.JoinMetrics
+	testimony *testimony.Keeper
 	// off says that a promise was broken, in this run or in one whose record was still there at the start.
 	off atomic.Bool
 }
@@ -37,7 +39,7 @@ func (k *joinKeeper) config(s *shard.Shard) subscriber.JoinConfig {
 		return subscriber.JoinConfig{}
 	}
 	return subscriber.JoinConfig{
-		Bytes: k.cfg.joinBytes(), Decisions: k.link.FollowDecisions, Ahead: s.RunAhead, Metrics: k.metrics,
+		Bytes: k.cfg.joinBytes(), Decisions: k.followDecisions, Ahead: s.RunAhead, Metrics: k.metrics,
 		Differs: func(d *join.Difference, checkpoint timestamp.TS) error { return k.differs(s, d, checkpoint) },
 	}
 }

@@ -25,8 +25,9 @@ func (s *server) registerDecisionLog() {
 	pb.RegisterDecisionsServer(s.node.GRPC, decisionsService{server: s})
 	s.node.HTTP.Route("POST /v1/decision-log", s.postDecisionLog)
 	var (
-		mode  = describe("decision_log_mode", "1 for the mode of the log of decisions: off, shadow, on, or suspended while it is too large.", "mode")
-		bytes = describe("decision_log_bytes", "Memory that this node's copy of the log of decisions takes. It has what is not yet settled.")
+		mode    = describe("decision_log_mode", "1 for the mode of the log of decisions: off, shadow, on, or suspended while it is too large.", "mode")
+		bytes   = describe("decision_log_bytes", "Memory that this node's copy of the log of decisions takes. It has what is not yet settled.")
+		batches = describe("decision_log_batches_total", "Batches that this node has taken into its copy of the log of decisions.")
 	)
 	s.node.Metrics.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		log := s.describeDecisionLog()
@@ -35,6 +36,7 @@ func (s *server) registerDecisionLog() {
 		}
 		out <- prometheus.MustNewConstMetric(mode, prometheus.GaugeValue, 1, string(log.Mode))
 		out <- prometheus.MustNewConstMetric(bytes, prometheus.GaugeValue, float64(log.Bytes))
+		out <- prometheus.MustNewConstMetric(batches, prometheus.CounterValue, float64(s.oracle.Decisions().Batches()))
 	}))
 }
 
@@ -54,7 +56,7 @@ func (s decisionsService) Replicate(stream pb.Decisions_ReplicateServer) error {
 	if err := s.syncVersion(); err != nil {
 		return unavailable(err)
 	}
-	if s.node.Version.Active() < version.Fourth {
+	if s.node.Version.Active() < version.Fourth && !s.awaitsRebuild() { // An empty control has no version yet.
 		return unavailable(errVersionUnsynced)
 	}
 	return unavailable(s.oracle.Decisions().Replicate(stream))

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control/decisions"
 	"github.com/rangefeed/rangefeed/internal/control/horizon"
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/control/rebuild"
@@ -47,6 +48,8 @@ var errAwaitsRebuild = errors.New("control is empty, and waits to be rebuilt: re
 type offers struct {
 	mu     sync.Mutex
 	latest map[string]timedOffer
+	// decisions are from the capture nodes.
+	decisions decisions.Offers
 }
 
 type timedOffer struct {
@@ -93,6 +96,10 @@ func (s recoveryService) Offer(_ context.Context, offer *pb.StoreOffer) (*pb.Sto
 	wanted := s.quorum.Err() == nil && s.awaitsRebuild()
 	if wanted && offer.Join.GetStoreId() != 0 {
 		s.offers.add(offer)
+	}
+	if wanted && offer.Decisions != nil {
+		lacked, err := s.offers.decisions.Take(offer.Decisions)
+		return &pb.StoreOfferResponse{WantsDecisions: lacked}, err
 	}
 	return &pb.StoreOfferResponse{Wanted: wanted}, nil
 }
@@ -152,6 +159,7 @@ func (s *server) recoverControl(ctx context.Context, lost []uint64, confirmed, f
 func (s *server) describeRebuild(plan *rebuild.Plan, offered []*pb.StoreOffer) *adminapi.ControlRecovery {
 	reply := &adminapi.ControlRecovery{Missing: plan.Missing, LostFrom: plan.LostFrom, UnprovenFiles: plan.Unproven, Restore: s.describeRestore()}
 	reply.ParentID = plan.Parent
+	_, reply.Captures = s.offers.decisions.Of(plan.Timelines)
 	for _, o := range offered {
 		reply.Stores = append(reply.Stores, adminapi.OfferedStore{ID: o.Join.StoreId, Address: o.Join.Address, Written: timestamp.TS(o.Join.DiskMemory.GetTimestamp())})
 	}
@@ -182,7 +190,7 @@ func (s *server) passOldTimestamps(ctx context.Context, heard timestamp.TS, offe
 	}
 }
 
-// rebuild takes three steps, of which only the last lets any node in. A repeat goes on where a failure has stopped it.
+// rebuild takes four steps, of which only the last lets any node in. A repeat goes on where a failure has stopped it.
 func (s *server) rebuild(ctx context.Context, plan *rebuild.Plan) error {
 	if current := s.timeline(); !s.oracle.Rebuilt() {
 		err := s.oracle.Declare(ctx, oracle.Break{
@@ -203,6 +211,10 @@ func (s *server) rebuild(ctx context.Context, plan *rebuild.Plan) error {
 		return err
 	})
 	if err != nil {
+		return err
+	}
+	batches, _ := s.offers.decisions.Of(plan.Timelines)
+	if err := s.oracle.SeedDecisionLog(ctx, batches); err != nil {
 		return err
 	}
 	s.node.Log.Warn("rebuilding control from the stores", "cluster", s.quorum.ClusterID(), "parent", plan.Parent, "lost_stores", plan.Missing)

@@ -12,6 +12,8 @@ import (
 const (
 	// The batches cease to be complete after maxIdle without a logged transaction. The stores then need no guards.
 	maxIdle = 5 * time.Second
+	// An empty batch only moves the checkpoint. It follows the one before by at least emptyBatchGap.
+	emptyBatchGap = 5 * time.Millisecond
 	// maxBatchGuards bounds the guards of one batch.
 	maxBatchGuards = 4096
 )
@@ -56,6 +58,7 @@ type logging struct {
 	complete bool          // A stretch of complete batches is open.
 	covered  timestamp.TS  // Its batches reach up to here.
 	loggedAt time.Duration // When a logged transaction was last due.
+	closedAt time.Duration // When the last batch was.
 	batch    Batch         // The one that the step is filling.
 	appended uint64
 	serials  []Serial
@@ -163,7 +166,7 @@ func (l *logging) decide(b *ballot, commit timestamp.TS) bool {
 }
 
 // closeBatch stamps the guards, and appends the batch. It returns nil if capture has no use for that.
-func (l *logging) closeBatch(fence timestamp.TS) *Batch {
+func (l *logging) closeBatch(fence timestamp.TS, now time.Duration) *Batch {
 	n := min(len(l.guards), maxBatchGuards)
 	for _, g := range l.guards[:n] {
 		stamp := timestamp.TS(0)
@@ -173,11 +176,11 @@ func (l *logging) closeBatch(fence timestamp.TS) *Batch {
 		g.from.guards = append(g.from.guards, stamp)
 	}
 	l.guards = slices.Delete(l.guards, 0, n)
-	if !l.complete && l.batch.Empty() {
+	if l.batch.Empty() && (!l.complete || now-l.closedAt < emptyBatchGap) {
 		return nil
 	}
 	batch := new(l.batch)
-	if l.covered = fence; !batch.Empty() {
+	if l.covered, l.closedAt = fence, now; !batch.Empty() {
 		l.appended = l.Log.Append(batch)
 	}
 	return batch

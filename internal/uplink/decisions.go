@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+// maxUploadTime bounds an offer of decisions, which may have some tens of megabytes.
+const maxUploadTime = 30 * time.Second
 
 // FollowDecisions passes on the batches of the log of decisions, from the present until ctx ends. Call it only while the view has a DecisionLog.
 // It calls take for one batch at a time, in the order of their fences. Batches may be missed, and the caller must look at their timelines.
@@ -58,4 +62,26 @@ func (l *Link) followDecisionsAt(ctx context.Context, c *control, take func(*seq
 			take(b)
 		}
 	}
+}
+
+// OfferDecisions gives a capture node's batches to each control node that waits to be rebuilt, and lacks them. It makes one attempt.
+func (l *Link) OfferDecisions(ctx context.Context, address string, batches []*pb.DecisionBatch) {
+	var wg sync.WaitGroup
+	for _, c := range l.controls {
+		if c.attended.Load() {
+			continue
+		}
+		wg.Go(func() {
+			offer := func(patience time.Duration, batches []*pb.DecisionBatch) (wanted bool) {
+				ctx, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				resp, _ := pb.NewControlRecoveryClient(c.conn).Offer(ctx, &pb.StoreOffer{Decisions: &pb.DecisionOffer{Address: address, Batches: batches}})
+				return resp.GetWantsDecisions()
+			}
+			if offer(offerInterval, nil) {
+				offer(maxUploadTime, batches)
+			}
+		})
+	}
+	wg.Wait()
 }

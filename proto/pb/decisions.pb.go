@@ -156,7 +156,7 @@ type DecisionBatch struct {
 	// For each stamp, in ascending order, as varints: how far it is above the one before or above after, its number
 	// of parts, and the store, the incarnation and the serial of each part.
 	Stamps []byte `protobuf:"bytes,5,opt,name=stamps,proto3" json:"stamps,omitempty"`
-	// For each stamp, its transaction's start and the first 128 bits of its digest. Capture is not sent these.
+	// For each stamp, its transaction's start and the first 128 bits of its digest. Capture is sent these only in MODE_ON.
 	Names         []byte   `protobuf:"bytes,6,opt,name=names,proto3" json:"names,omitempty"`
 	Guards        []*Guard `protobuf:"bytes,7,rep,name=guards,proto3" json:"guards,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -392,11 +392,65 @@ func (x *DecisionBatches) GetBatches() []*DecisionBatch {
 	return nil
 }
 
+// A DecisionOffer is a capture node's batches that the stores may not have committed. It has none until they are wanted.
+type DecisionOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Batches       []*DecisionBatch       `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionOffer) Reset() {
+	*x = DecisionOffer{}
+	mi := &file_decisions_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionOffer) ProtoMessage() {}
+
+func (x *DecisionOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_decisions_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionOffer.ProtoReflect.Descriptor instead.
+func (*DecisionOffer) Descriptor() ([]byte, []int) {
+	return file_decisions_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DecisionOffer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *DecisionOffer) GetBatches() []*DecisionBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
 // A LogSegment is what control records of one epoch's part of the log.
 type LogSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, since a restore can make epochs repeat.
-	Id    uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// 0 for the segment that a rebuilt control has made of the capture nodes' offers.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// It has the stamps of the transactions that began above after, and at or below limit. Limit is 0 until the next epoch begins.
 	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
@@ -410,7 +464,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_decisions_proto_msgTypes[5]
+	mi := &file_decisions_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +476,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[5]
+	mi := &file_decisions_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +489,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{5}
+	return file_decisions_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogSegment) GetId() uint64 {
@@ -493,7 +547,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_decisions_proto_msgTypes[6]
+	mi := &file_decisions_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +559,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[6]
+	mi := &file_decisions_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +572,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{6}
+	return file_decisions_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogEntry) GetSegment() uint64 {
@@ -558,7 +612,7 @@ type LogAppend struct {
 
 func (x *LogAppend) Reset() {
 	*x = LogAppend{}
-	mi := &file_decisions_proto_msgTypes[7]
+	mi := &file_decisions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +624,7 @@ func (x *LogAppend) String() string {
 func (*LogAppend) ProtoMessage() {}
 
 func (x *LogAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[7]
+	mi := &file_decisions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +637,7 @@ func (x *LogAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAppend.ProtoReflect.Descriptor instead.
 func (*LogAppend) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{7}
+	return file_decisions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogAppend) GetClusterId() uint64 {
@@ -636,7 +690,7 @@ type LogReceipt struct {
 
 func (x *LogReceipt) Reset() {
 	*x = LogReceipt{}
-	mi := &file_decisions_proto_msgTypes[8]
+	mi := &file_decisions_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +702,7 @@ func (x *LogReceipt) String() string {
 func (*LogReceipt) ProtoMessage() {}
 
 func (x *LogReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[8]
+	mi := &file_decisions_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +715,7 @@ func (x *LogReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReceipt.ProtoReflect.Descriptor instead.
 func (*LogReceipt) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{8}
+	return file_decisions_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogReceipt) GetHeads() map[uint64]uint64 {
@@ -724,7 +778,10 @@ const file_decisions_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\"H\n" +
 	"\x0fDecisionBatches\x125\n" +
-	"\abatches\x18\x01 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\"\x88\x01\n" +
+	"\abatches\x18\x01 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\"`\n" +
+	"\rDecisionOffer\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
+	"\abatches\x18\x02 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\"\x88\x01\n" +
 	"\n" +
 	"LogSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -776,7 +833,7 @@ func file_decisions_proto_rawDescGZIP() []byte {
 }
 
 var file_decisions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_decisions_proto_goTypes = []any{
 	(DecisionLog_Mode)(0),          // 0: rangefeed.v1.DecisionLog.Mode
 	(*DecisionLog)(nil),            // 1: rangefeed.v1.DecisionLog
@@ -784,31 +841,33 @@ var file_decisions_proto_goTypes = []any{
 	(*Guard)(nil),                  // 3: rangefeed.v1.Guard
 	(*FollowDecisionsRequest)(nil), // 4: rangefeed.v1.FollowDecisionsRequest
 	(*DecisionBatches)(nil),        // 5: rangefeed.v1.DecisionBatches
-	(*LogSegment)(nil),             // 6: rangefeed.v1.LogSegment
-	(*LogEntry)(nil),               // 7: rangefeed.v1.LogEntry
-	(*LogAppend)(nil),              // 8: rangefeed.v1.LogAppend
-	(*LogReceipt)(nil),             // 9: rangefeed.v1.LogReceipt
-	nil,                            // 10: rangefeed.v1.LogAppend.HeadsEntry
-	nil,                            // 11: rangefeed.v1.LogReceipt.HeadsEntry
+	(*DecisionOffer)(nil),          // 6: rangefeed.v1.DecisionOffer
+	(*LogSegment)(nil),             // 7: rangefeed.v1.LogSegment
+	(*LogEntry)(nil),               // 8: rangefeed.v1.LogEntry
+	(*LogAppend)(nil),              // 9: rangefeed.v1.LogAppend
+	(*LogReceipt)(nil),             // 10: rangefeed.v1.LogReceipt
+	nil,                            // 11: rangefeed.v1.LogAppend.HeadsEntry
+	nil,                            // 12: rangefeed.v1.LogReceipt.HeadsEntry
 }
 var file_decisions_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.DecisionLog.mode:type_name -> rangefeed.v1.DecisionLog.Mode
 	3,  // 1: rangefeed.v1.DecisionBatch.guards:type_name -> rangefeed.v1.Guard
 	2,  // 2: rangefeed.v1.DecisionBatches.batches:type_name -> rangefeed.v1.DecisionBatch
-	2,  // 3: rangefeed.v1.LogEntry.batch:type_name -> rangefeed.v1.DecisionBatch
-	10, // 4: rangefeed.v1.LogAppend.heads:type_name -> rangefeed.v1.LogAppend.HeadsEntry
-	7,  // 5: rangefeed.v1.LogAppend.entries:type_name -> rangefeed.v1.LogEntry
-	11, // 6: rangefeed.v1.LogReceipt.heads:type_name -> rangefeed.v1.LogReceipt.HeadsEntry
-	7,  // 7: rangefeed.v1.LogReceipt.entries:type_name -> rangefeed.v1.LogEntry
-	4,  // 8: rangefeed.v1.Decisions.Follow:input_type -> rangefeed.v1.FollowDecisionsRequest
-	8,  // 9: rangefeed.v1.Decisions.Replicate:input_type -> rangefeed.v1.LogAppend
-	5,  // 10: rangefeed.v1.Decisions.Follow:output_type -> rangefeed.v1.DecisionBatches
-	9,  // 11: rangefeed.v1.Decisions.Replicate:output_type -> rangefeed.v1.LogReceipt
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2,  // 3: rangefeed.v1.DecisionOffer.batches:type_name -> rangefeed.v1.DecisionBatch
+	2,  // 4: rangefeed.v1.LogEntry.batch:type_name -> rangefeed.v1.DecisionBatch
+	11, // 5: rangefeed.v1.LogAppend.heads:type_name -> rangefeed.v1.LogAppend.HeadsEntry
+	8,  // 6: rangefeed.v1.LogAppend.entries:type_name -> rangefeed.v1.LogEntry
+	12, // 7: rangefeed.v1.LogReceipt.heads:type_name -> rangefeed.v1.LogReceipt.HeadsEntry
+	8,  // 8: rangefeed.v1.LogReceipt.entries:type_name -> rangefeed.v1.LogEntry
+	4,  // 9: rangefeed.v1.Decisions.Follow:input_type -> rangefeed.v1.FollowDecisionsRequest
+	9,  // 10: rangefeed.v1.Decisions.Replicate:input_type -> rangefeed.v1.LogAppend
+	5,  // 11: rangefeed.v1.Decisions.Follow:output_type -> rangefeed.v1.DecisionBatches
+	10, // 12: rangefeed.v1.Decisions.Replicate:output_type -> rangefeed.v1.LogReceipt
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_decisions_proto_init() }
@@ -822,7 +881,7 @@ func file_decisions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_decisions_proto_rawDesc), len(file_decisions_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

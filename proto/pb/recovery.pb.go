@@ -488,8 +488,10 @@ type StoreOffer struct {
 	Notes          *ClusterNotes `protobuf:"bytes,2,opt,name=notes,proto3" json:"notes,omitempty"`
 	Record         *StoreRecord  `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	ClusterVersion uint32        `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A capture node sends this, and nothing else.
+	Decisions     *DecisionOffer `protobuf:"bytes,5,opt,name=decisions,proto3" json:"decisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreOffer) Reset() {
@@ -550,12 +552,21 @@ func (x *StoreOffer) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *StoreOffer) GetDecisions() *DecisionOffer {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
 type StoreOfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Control waits to be rebuilt.
-	Wanted        bool `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Wanted bool `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// It also lacks that capture node's batches.
+	WantsDecisions bool `protobuf:"varint,2,opt,name=wants_decisions,json=wantsDecisions,proto3" json:"wants_decisions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreOfferResponse) Reset() {
@@ -595,11 +606,18 @@ func (x *StoreOfferResponse) GetWanted() bool {
 	return false
 }
 
+func (x *StoreOfferResponse) GetWantsDecisions() bool {
+	if x != nil {
+		return x.WantsDecisions
+	}
+	return false
+}
+
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\rlineage.proto\x1a\vrange.proto\x1a\rreplica.proto\"G\n" +
+	"\x0erecovery.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\rlineage.proto\x1a\vrange.proto\x1a\rreplica.proto\"G\n" +
 	"\x13ListReplicasRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\"M\n" +
@@ -633,15 +651,17 @@ const file_recovery_proto_rawDesc = "" +
 	"\alineage\x18\x02 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x12\x16\n" +
 	"\x06stores\x18\x03 \x03(\x04R\x06stores\x12\x1d\n" +
 	"\n" +
-	"last_store\x18\x04 \x01(\x04R\tlastStore\"\xc9\x01\n" +
+	"last_store\x18\x04 \x01(\x04R\tlastStore\"\x84\x02\n" +
 	"\n" +
 	"StoreOffer\x12-\n" +
 	"\x04join\x18\x01 \x01(\v2\x19.rangefeed.v1.JoinRequestR\x04join\x120\n" +
 	"\x05notes\x18\x02 \x01(\v2\x1a.rangefeed.v1.ClusterNotesR\x05notes\x121\n" +
 	"\x06record\x18\x03 \x01(\v2\x19.rangefeed.v1.StoreRecordR\x06record\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\",\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x129\n" +
+	"\tdecisions\x18\x05 \x01(\v2\x1b.rangefeed.v1.DecisionOfferR\tdecisions\"U\n" +
 	"\x12StoreOfferResponse\x12\x16\n" +
-	"\x06wanted\x18\x01 \x01(\bR\x06wanted2\xae\x01\n" +
+	"\x06wanted\x18\x01 \x01(\bR\x06wanted\x12'\n" +
+	"\x0fwants_decisions\x18\x02 \x01(\bR\x0ewantsDecisions2\xae\x01\n" +
 	"\rRangeRecovery\x12U\n" +
 	"\fListReplicas\x12!.rangefeed.v1.ListReplicasRequest\x1a\".rangefeed.v1.ListReplicasResponse\x12F\n" +
 	"\aReplace\x12\x1c.rangefeed.v1.ReplaceRequest\x1a\x1d.rangefeed.v1.ReplaceResponse2V\n" +
@@ -676,6 +696,7 @@ var file_recovery_proto_goTypes = []any{
 	(*Lineage)(nil),              // 11: rangefeed.v1.Lineage
 	(*JoinRequest)(nil),          // 12: rangefeed.v1.JoinRequest
 	(*StoreRecord)(nil),          // 13: rangefeed.v1.StoreRecord
+	(*DecisionOffer)(nil),        // 14: rangefeed.v1.DecisionOffer
 }
 var file_recovery_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ListReplicasResponse.replicas:type_name -> rangefeed.v1.HeldReplica
@@ -689,17 +710,18 @@ var file_recovery_proto_depIdxs = []int32{
 	12, // 8: rangefeed.v1.StoreOffer.join:type_name -> rangefeed.v1.JoinRequest
 	6,  // 9: rangefeed.v1.StoreOffer.notes:type_name -> rangefeed.v1.ClusterNotes
 	13, // 10: rangefeed.v1.StoreOffer.record:type_name -> rangefeed.v1.StoreRecord
-	0,  // 11: rangefeed.v1.RangeRecovery.ListReplicas:input_type -> rangefeed.v1.ListReplicasRequest
-	3,  // 12: rangefeed.v1.RangeRecovery.Replace:input_type -> rangefeed.v1.ReplaceRequest
-	7,  // 13: rangefeed.v1.ControlRecovery.Offer:input_type -> rangefeed.v1.StoreOffer
-	1,  // 14: rangefeed.v1.RangeRecovery.ListReplicas:output_type -> rangefeed.v1.ListReplicasResponse
-	5,  // 15: rangefeed.v1.RangeRecovery.Replace:output_type -> rangefeed.v1.ReplaceResponse
-	8,  // 16: rangefeed.v1.ControlRecovery.Offer:output_type -> rangefeed.v1.StoreOfferResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 11: rangefeed.v1.StoreOffer.decisions:type_name -> rangefeed.v1.DecisionOffer
+	0,  // 12: rangefeed.v1.RangeRecovery.ListReplicas:input_type -> rangefeed.v1.ListReplicasRequest
+	3,  // 13: rangefeed.v1.RangeRecovery.Replace:input_type -> rangefeed.v1.ReplaceRequest
+	7,  // 14: rangefeed.v1.ControlRecovery.Offer:input_type -> rangefeed.v1.StoreOffer
+	1,  // 15: rangefeed.v1.RangeRecovery.ListReplicas:output_type -> rangefeed.v1.ListReplicasResponse
+	5,  // 16: rangefeed.v1.RangeRecovery.Replace:output_type -> rangefeed.v1.ReplaceResponse
+	8,  // 17: rangefeed.v1.ControlRecovery.Offer:output_type -> rangefeed.v1.StoreOfferResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -708,6 +730,7 @@ func file_recovery_proto_init() {
 		return
 	}
 	file_control_proto_init()
+	file_decisions_proto_init()
 	file_lineage_proto_init()
 	file_range_proto_init()
 	file_replica_proto_init()

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -17,9 +16,7 @@ type hub struct {
 	followers []chan *pb.DecisionBatch
 }
 
-func (h *hub) publish(b *sequence.Batch) {
-	sent := b.Proto()
-	sent.Names = nil
+func (h *hub) publish(sent *pb.DecisionBatch) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, unsent := range h.followers {
@@ -54,7 +51,7 @@ func (k *Keeper) Follow(req *pb.FollowDecisionsRequest, stream pb.Decisions_Foll
 		for bytes := 0; len(m.Batches) == 0 || len(unsent) > 0 && bytes < messageBytes; {
 			select {
 			case b := <-unsent:
-				m.Batches, bytes = append(m.Batches, b), bytes+len(b.Stamps)
+				m.Batches, bytes = append(m.Batches, b), bytes+len(b.Stamps)+len(b.Names)
 			case <-stream.Context().Done():
 				return stream.Context().Err()
 			}

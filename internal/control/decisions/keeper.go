@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -209,6 +210,23 @@ func (k *Keeper) Bytes() int {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.copy.Bytes()
+}
+
+// Batches returns how many this node has ever put in its present files.
+func (k *Keeper) Batches() uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.records
+}
+
+// Whole reports whether this node could stand in for the oracle's copy. After a start, that takes until the oracle has brought it up to date.
+func (k *Keeper) Whole() bool {
+	r := k.cfg.Record.Local()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !slices.ContainsFunc(r.Segments, func(s *pb.LogSegment) bool {
+		return s.Ended && k.synced[s.Id] < s.Last || !s.Ended && k.wholeFrom > s.Epoch
+	})
 }
 
 // Tend is the function of that name, for this copy.

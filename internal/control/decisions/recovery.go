@@ -28,10 +28,10 @@ func (w *Writer) recover(ctx context.Context) error {
 		}
 	}
 	if len(ends) > 0 {
-		for synced, heard := w.haveSynced(ends); !synced && await(ctx, heard); {
-			synced, heard = w.haveSynced(ends)
+		onMost := func(nodes []Heads) bool {
+			return !slices.ContainsFunc(slices.Collect(maps.Keys(ends)), func(segment uint64) bool { return Synced(nodes, segment) < ends[segment] })
 		}
-		if ctx.Err() != nil {
+		if !w.awaitSynced(ctx, onMost) {
 			return nil
 		}
 		err := w.keeper.cfg.Record.Update(ctx, func(r *pb.OracleRecord) error {
@@ -70,12 +70,4 @@ func (w *Writer) holdInquest(ctx context.Context) (ends Heads, certain bool) {
 		}
 	}
 	return nil, false
-}
-
-// haveSynced reports whether most nodes have synced some heads, and returns a channel that closes when that may have changed.
-func (w *Writer) haveSynced(heads Heads) (bool, <-chan struct{}) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	short := func(segment uint64) bool { return Synced(w.synced, segment) < heads[segment] }
-	return !slices.ContainsFunc(slices.Collect(maps.Keys(heads)), short), w.heard.wait()
 }

@@ -94,7 +94,13 @@ func (w *Writer) Append(b *sequence.Batch) uint64 {
 func (w *Writer) Durable() uint64 { return w.durable.Load() }
 
 // Publish implements sequence.Log.
-func (w *Writer) Publish(b *sequence.Batch) { w.keeper.hub.publish(b) }
+func (w *Writer) Publish(b *sequence.Batch) {
+	sent := b.Proto()
+	if w.record().DecisionLog.GetMode() != pb.DecisionLog_MODE_ON {
+		sent.Names = nil // They are more than half of it, and capture keeps them only for what it may deliver.
+	}
+	w.keeper.hub.publish(sent)
+}
 
 // Run returns nil when ctx ends, or else why the epoch must end.
 func (w *Writer) Run(ctx context.Context) error {
@@ -103,26 +109,42 @@ func (w *Writer) Run(ctx context.Context) error {
 	g.Go(func() error { return w.recover(ctx) })
 	for len(w.record().Segments) == 0 && sleep.For(ctx, lookInterval) {
 	}
+	g.Go(func() error { w.carry(ctx); return nil })
+	g.Go(func() error { return w.watchProgress(ctx) })
+	return g.Wait()
+}
+
+// carry keeps the peers' copies up to date, and hears how far each node has synced, until ctx ends.
+func (w *Writer) carry(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
 	own := len(w.synced) - 1
 	for peer := range own {
-		g.Go(func() error {
+		wg.Go(func() {
 			for ok := ctx.Err() == nil; ok; ok = sleep.For(ctx, retryPause) {
 				_ = w.replicate(ctx, peer) // An absent or a wrong peer is the oracle's to report.
 				w.hear(peer, nil)          // It may come back with an old disk.
 			}
-			return nil
 		})
 	}
-	g.Go(func() error {
-		for {
-			synced, _, wrote := w.keeper.state()
-			if w.hear(own, synced); !await(ctx, wrote) {
-				return nil
-			}
+	for {
+		synced, _, wrote := w.keeper.state()
+		if w.hear(own, synced); !await(ctx, wrote) {
+			return
 		}
-	})
-	g.Go(func() error { return w.watchProgress(ctx) })
-	return g.Wait()
+	}
+}
+
+// awaitSynced returns true once enough accepts how far the nodes have synced, or false when ctx ends.
+func (w *Writer) awaitSynced(ctx context.Context, enough func(nodes []Heads) bool) bool {
+	for {
+		w.mu.Lock()
+		done, heard := enough(w.synced), w.heard.wait()
+		w.mu.Unlock()
+		if done || !await(ctx, heard) {
+			return done
+		}
+	}
 }
 
 func (w *Writer) watchProgress(ctx context.Context) error {

@@ -22,14 +22,16 @@ type partsRig struct {
 
 // A line is one session.
 type line struct {
-	votes  []sequence.Vote
-	floor  timestamp.TS // Of the latest votes.
-	closed bool
+	votes     []sequence.Vote
+	floor     timestamp.TS // Of the latest votes.
+	closed    bool
+	questions []sequence.Name
 }
 
 func (l *line) Close() { l.closed = true }
 
 func (l *line) Send(m *sequence.Up) {
+	l.questions = append(l.questions, m.Questions...)
 	if len(m.Votes) > 0 {
 		l.votes, l.floor = append(l.votes, m.Votes...), m.Floor
 	}
