@@ -246,3 +246,30 @@ func TestASwitchTakesEffectBeyondTheMarkAndEachEpochThatMayNeedOneHasASegment(t 
 	claim()
 	expect(3, false, false)
 }
+
+// The batch was on its writer's disk alone. The successor has ended the segment before it, and takes it only afterwards.
+func TestANodeDoesNotAcknowledgeToADeposedOracleWhatItHasTakenFromTheSuccessor(t *testing.T) {
+	inRig(t, func(r *rig) {
+		a, b := r.nodes[0], r.nodes[1]
+		deposed := a.claim()
+		deposed.commit()
+		conn, _ := deposed.epoch.Dial("1")
+		stream, err := pb.NewDecisionsClient(conn).Replicate(a.ctx)
+		if err != nil || stream.Send(&pb.LogAppend{ClusterId: 1, Epoch: deposed.epoch.Number, Heads: a.keeper.snapshot().Heads()}) != nil {
+			r.Fatal(err)
+		}
+		if _, err := stream.Recv(); err != nil {
+			r.Fatal(err)
+		}
+		void := Entry{Segment: deposed.segment(), Number: 2, Batch: &sequence.Batch{After: deposed.last, Fence: deposed.last + 1}}
+		if err := b.keeper.take(b.claim().epoch.Number, void); err != nil {
+			r.Fatal(err)
+		}
+		if receipt, err := stream.Recv(); err == nil {
+			r.Fatalf("the deposed oracle is told %v", receipt)
+		}
+		if r.settle(); deposed.Durable() >= void.Number {
+			r.Fatal("the void batch has become durable")
+		}
+	})
+}

@@ -271,11 +271,15 @@ func (k *Keeper) beyond(heads Heads) (sent []*pb.LogEntry, grew <-chan struct{})
 	return sent, grew
 }
 
-// state returns the heads that are synced, which must not be modified, and a channel that closes when those rise.
-func (k *Keeper) state() (synced Heads, wholeFrom uint64, wrote <-chan struct{}) {
+// receipt returns what an epoch may be told, which must not be modified, and a channel that closes when more is synced.
+// One that has been shut out is told nothing: a successor may since have brought entries here that it has declared void.
+func (k *Keeper) receipt(epoch uint64) (_ *pb.LogReceipt, wrote <-chan struct{}, _ error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.synced, k.wholeFrom, k.wrote.wait()
+	if epoch < k.promised {
+		return nil, nil, ErrDeposed
+	}
+	return &pb.LogReceipt{Heads: k.synced, WholeFrom: k.wholeFrom}, k.wrote.wait(), nil
 }
 
 func (k *Keeper) snapshot() *Copy {
@@ -301,7 +305,10 @@ func (k *Keeper) Replicate(stream pb.Decisions_ReplicateServer) error {
 	if err := k.take(first.Epoch); err != nil {
 		return err
 	}
-	synced, wholeFrom, wrote := k.state() // Before the entries, which are then at least those that make it whole.
+	receipt, wrote, err := k.receipt(first.Epoch) // Before the entries, which are then at least those that make it whole.
+	if err != nil {
+		return err
+	}
 	for heads := cloneHeads(first.Heads); ; {
 		entries, _ := k.beyond(heads)
 		if len(entries) == 0 {
@@ -315,15 +322,15 @@ func (k *Keeper) Replicate(stream pb.Decisions_ReplicateServer) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
 	go func() { end(k.takeAppends(first.Epoch, stream)) }()
-	for receipt := (&pb.LogReceipt{Heads: synced, Member: member, WholeFrom: wholeFrom}); ; receipt = (&pb.LogReceipt{Heads: synced}) {
+	for receipt.Member = member; err == nil; receipt, wrote, err = k.receipt(first.Epoch) {
 		if err := stream.Send(receipt); err != nil {
 			return err
 		}
 		if !await(ctx, wrote) {
 			return context.Cause(ctx)
 		}
-		synced, _, wrote = k.state()
 	}
+	return err
 }
 
 func (k *Keeper) checkCluster(id uint64) error {

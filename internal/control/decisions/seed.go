@@ -90,8 +90,8 @@ func (k *Keeper) Seed(ctx context.Context, dial func(address string) (*grpc.Clie
 	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	carrying, stop := context.WithCancel(ctx)
-	defer stop()
+	carrying, cancel := context.WithCancel(ctx)
+	defer cancel()
 	wg.Go(func() { w.carry(carrying) })
 	// The oracle may be any node, and takes nothing from the others once it is in office.
 	last := uint64(len(entries))

@@ -68,7 +68,8 @@ func (k *Keeper) NewWriter(e Epoch) *Writer {
 	w := &Writer{keeper: k, epoch: e, recovered: make(chan struct{}), synced: make([]Heads, nodes), witnesses: make([]uint64, nodes)}
 	_ = k.take(e.Number) // If the epoch is over already, its rounds will show that.
 	k.beWholeFrom(e.Number)
-	_, w.witnesses[nodes-1], _ = k.state()
+	own, _, _ := k.receipt(e.Number)
+	w.witnesses[nodes-1] = own.GetWholeFrom()
 	return w
 }
 
@@ -117,7 +118,6 @@ func (w *Writer) Run(ctx context.Context) error {
 // carry keeps the peers' copies up to date, and hears how far each node has synced, until ctx ends.
 func (w *Writer) carry(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	own := len(w.synced) - 1
 	for peer := range own {
 		wg.Go(func() {
@@ -128,8 +128,9 @@ func (w *Writer) carry(ctx context.Context) {
 		})
 	}
 	for {
-		synced, _, wrote := w.keeper.state()
-		if w.hear(own, synced); !await(ctx, wrote) {
+		receipt, wrote, _ := w.keeper.receipt(w.epoch.Number) // Once the epoch is over, it only waits for its end.
+		if w.hear(own, receipt.GetHeads()); !await(ctx, wrote) {
+			wg.Wait()
 			return
 		}
 	}

@@ -61,7 +61,6 @@ func deliverAheadOfTheStores(t *testing.T) (s site, delivered []event, at event)
 		delivered = nil
 		each(s.Stores, (*cluster.Node).Resume)
 		<-answered
-		t.Logf("attempt %d has failed", attempt)
 	}
 }
 
