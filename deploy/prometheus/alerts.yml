@@ -279,6 +279,14 @@ groups:
           summary: "{{ $value | humanize }} prewrites a second lose on one key; `rangefeed status` names it."
           runbook: docs/runbook.md#rangefeedhotkey
 
+      - alert: RangefeedHotRange
+        expr: max(avg_over_time(rangefeed_control_hot_range_requests_per_second[2m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "One range takes {{ $value | humanize }} requests a second and cannot be split; `rangefeed status` names it."
+          runbook: docs/runbook.md#rangefeedhotrange
+
       - alert: RangefeedCertificateExpiring
         expr: rangefeed_node_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
         labels: {severity: warning}

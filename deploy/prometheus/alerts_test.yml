@@ -110,6 +110,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="RangefeedZoneDown",zone="b"}', value: 1}
 
+  - name: a range with keys in the order of time stays hot through its splits by size
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_control_hot_range_requests_per_second{instance="c1"}', values: 3000+0x9 0 3000+0x28}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RangefeedHotRange"}', value: 1}
+
   - name: a control node that is cut off speaks only for itself
     interval: 1m
     input_series:

@@ -33,6 +33,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		zoneSafe   = describe("zone_loss_survived", "1 if the ranges, control and the feed would all go on without this zone.", "zone")
 		zoneDown   = describe("zone_down", "1 if fewer than half of this zone's stores are up.", "zone")
 		paused     = describe("repair_paused", "1 if an operator has paused repair.")
+		hotRange   = describe("hot_range_requests_per_second", "Requests to the busiest range that should be split and cannot be, or 0.")
 		ready      = describe("ready", "1 if the ranges are ready as in status, and the stores have borne that out within a quarter of a second.")
 		waiting    = describe("waiting_replicas", "Replicas of restarted stores that wait to hear from this store.", "store")
 		stores     = describe("stores", "Stores, by state.", "state")
@@ -82,9 +83,13 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 			gauge(short, float64(census.UnderReplicated))
 		}
 		states := map[string]int{"active": 0, "slow": 0, "stopping": 0, "draining": 0, "down": 0, "lost": 0}
+		var hottest uint32
 		awaited := map[uint64]uint64{}
 		for _, store := range census.Stores {
 			states[store.State]++
+			if store.HotRange != nil {
+				hottest = max(hottest, store.HotRange.RequestsPerSecond)
+			}
 			for _, wait := range store.WaitsFor {
 				awaited[wait.Store] += wait.Replicas
 			}
@@ -100,6 +105,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		for _, store := range census.Stores {
 			gauge(waiting, float64(awaited[store.ID]), fmt.Sprint(store.ID))
 		}
+		gauge(hotRange, float64(hottest))
 		health := s.live.Stores(s.roster.Local())
 		for _, store := range health {
 			if id := fmt.Sprint(store.Id); store.Up {

@@ -78,8 +78,10 @@ func (sh *shedding) shed(s *store, r *directory.Range) *Task {
 				continue
 			}
 			if score, direct, ok := sh.weigh(s, r, from, to); ok && (best == nil || score > bestScore) && sh.linked(to) && sh.canFill(r.Leader, r, to) {
-				best, bestScore = NewTask(Balance, sh.goal(r, to), r), score
-				best.direct = direct
+				if g := sh.goal(r, to); s.Full || !sh.overheats(r, g) {
+					best, bestScore = NewTask(Balance, g, r), score
+					best.direct, best.rate = direct, r.Rate
+				}
 			}
 		}
 	}

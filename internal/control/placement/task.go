@@ -74,6 +74,7 @@ type Task struct {
 	rest     time.Duration // How long to leave the range alone afterwards.
 	direct   bool          // It is a move for balance that carries no replica along.
 	copies   uint64        // The bytes that it sends to new replicas.
+	rate     uint32        // The range's requests a second, if the task is for balance.
 	charges  []charge
 	followed []uint64
 }
@@ -134,6 +135,7 @@ func (p *Planner) Begin(t *Task) bool {
 		p.repairedAt = p.now
 	}
 	p.noteCopy(t)
+	p.noteArrival(t)
 	for i, c := range t.charges {
 		if c.store >= uint64(len(p.stores)) {
 			t.charges[i].store = 0 // So that End finds the same budget.
@@ -184,6 +186,7 @@ func (p *Planner) End(t *Task, err error) {
 			p.extendRest(id, t.rest, time.Time{})
 		}
 	}
+	p.noteArrival(t)
 	for _, c := range t.charges {
 		p.at(c.store).spend(c, -1)
 	}

@@ -30,7 +30,7 @@ func (p *Planner) Upkeep() []*Task {
 	maps.DeleteFunc(p.stirred, func(_ uint64, at time.Time) bool { return p.now.Sub(at) >= p.cfg.MergeAfter })
 	maps.DeleteFunc(p.hot, func(id uint64, _ time.Time) bool {
 		r := p.dir.ByID(id)
-		return r == nil || r.Rate < p.cfg.MaxRangeRate
+		return r == nil || !p.tooBusy(r)
 	})
 	var tasks []*Task
 	begin := func(t *Task) {
@@ -64,6 +64,15 @@ func (p *Planner) Upkeep() []*Task {
 		for _, named := range p.stores[id].Unwieldy {
 			if r := p.dir.ByID(named.Id); r != nil && r.Version == named.Version && p.stores[id].Up && p.idle(r) {
 				begin(NewTask(SplitBySize, Goal{}, r))
+			}
+		}
+	}
+	for id := range p.stores { // The walk below takes seconds to come round in a large cluster.
+		if s := &p.stores[id]; s.Up && p.leadsTooMuch(s) {
+			for _, r := range p.dir.Store(s.Id).Ranges {
+				if r.Leader == s.Id && r.Rate > 0 {
+					begin(p.split(r))
+				}
 			}
 		}
 	}
@@ -258,13 +267,14 @@ func (p *Planner) goal(r *directory.Range, to directory.Copyset) Goal {
 }
 
 func (p *Planner) split(r *directory.Range) *Task {
-	if r.Rate >= p.cfg.MaxRangeRate && p.hot[r.Id].Before(r.Changed) {
+	busy := p.tooBusy(r)
+	if busy && p.hot[r.Id].Before(r.Changed) {
 		p.hot[r.Id] = p.now
 	}
 	switch {
 	case r.Bytes > p.cfg.MaxRangeBytes && p.idle(r):
 		return NewTask(SplitBySize, Goal{}, r)
-	case r.Rate >= p.cfg.MaxRangeRate && p.now.Sub(p.hot[r.Id]) >= 2*p.cfg.SettleTime && p.idle(r):
+	case busy && p.now.Sub(p.hot[r.Id]) >= 2*p.cfg.SettleTime && p.idle(r):
 		return NewTask(SplitByLoad, Goal{}, r)
 	}
 	return nil

@@ -264,7 +264,11 @@ func (h *Host) Recent(rangeID uint64, q recent.Query) (changes []change.Record, 
 // Reports.
 
 // Stats costs nothing for a range that has a leader and has caught up.
-func (h *Host) Stats() Stats { return h.monitor.stats() }
+func (h *Host) Stats() Stats {
+	s := h.monitor.stats()
+	s.Load = h.upkeep.meter.last
+	return s
+}
 
 // SplitKey returns a range's span, and a key that about halves its requests. The
 // key is nil if there is none, as when one key is hot or the keys only ascend.

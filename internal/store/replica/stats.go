@@ -46,6 +46,7 @@ type Stats struct {
 	Replicas, Leaders, LogBytes int
 	OldTransactions, Queued     int
 	Locks                       txn.Size
+	Load                        Load
 	HotKey                      admission.HotKey
 	Parts                       parts.Stats
 	PushAge, Delay              time.Duration

@@ -1,0 +1,30 @@
+package control
+
+import (
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+)
+
+// addLoads gives the stores of a census their own counts of requests, and names the hot ranges that cannot be split.
+func (s *server) addLoads(stores []adminapi.Store) {
+	up, total := 0, 0
+	for i := range stores {
+		if line := &stores[i]; line.Up {
+			if load := s.live.Stats(line.ID).GetLoad(); load != nil { // Otherwise it has the sum of its busy ranges.
+				line.RequestsPerSecond = int(load.PerSecond)
+			}
+			up, total = up+1, total+line.RequestsPerSecond
+		}
+	}
+	hot := s.cfg.Placement.HotRate(total/max(up, 1), up)
+	for i := range stores {
+		line, load := &stores[i], s.live.Stats(stores[i].ID).GetLoad()
+		if !line.Up || load.GetIndivisibleRange() == 0 {
+			continue
+		}
+		r := s.live.Find(func(d *directory.Directory) *directory.Range { return d.ByID(load.IndivisibleRange) })
+		if r != nil && s.cfg.Placement.TooBusy(r.Rate, line.RequestsPerSecond, hot, up) {
+			line.HotRange = &adminapi.HotRange{Range: r.Id, RequestsPerSecond: r.Rate, OneKey: load.OneKey}
+		}
+	}
+}
