@@ -108,6 +108,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	annotate(f.Lookup("data"), ignoresTwin)
 	f.IntVar(&cfg.Local.Stores, "stores", cfg.Local.Stores, "stores of the local cluster")
 	f.IntVar(&cfg.Local.Racks, "racks", cfg.Local.Racks, "racks that they are in")
+	f.IntVar(&cfg.Local.Zones, "zones", cfg.Local.Zones, "zones that its nodes are in")
 	f.IntVar(&cfg.Local.Captures, "captures", cfg.Local.Captures, "its capture nodes; 0 also means no consumers")
 	f.IntVar(&cfg.Local.Shards, "shards", 1, "shards that they divide the keys into")
 	f.Var((*byteSize)(&cfg.HeldBytes), "held", "old rows to put on each of its stores before the run")
@@ -145,7 +146,7 @@ func warnOfUnusedBenchFlags(cmd *cobra.Command, scenario string, cfg bench.Confi
 	ofCaptures := []string{"shards", "capture-memory", "capture-disk"}
 	existing := len(cfg.Existing.Control) > 0
 	if existing {
-		warnOfUnused(cmd, "on the existing cluster of --control", append(ofCaptures, "binary", "data", "stores", "racks", "decision-log", "stalls", "tls")...)
+		warnOfUnused(cmd, "on the existing cluster of --control", append(ofCaptures, "binary", "data", "stores", "racks", "zones", "decision-log", "stalls", "tls")...)
 	} else {
 		warnOfUnused(cmd, "without --control", "capture", "certs")
 	}
@@ -175,8 +176,8 @@ func checkBenchConfig(cfg *bench.Config) error {
 		return usageErrorf("--hottest cannot be negative, nor go with --wide, which writes no key twice")
 	case cfg.Rate < 1 || cfg.Ranges < 1 || cfg.Seconds < 1:
 		return usageErrorf("--rate, --ranges and --duration must be above 0")
-	case cfg.Consumers < 0 || local.Captures < 0 || local.Racks < 0:
-		return usageErrorf("--consumers, --captures and --racks cannot be negative")
+	case cfg.Consumers < 0 || local.Captures < 0 || local.Racks < 0 || local.Zones < 0:
+		return usageErrorf("--consumers, --captures, --racks and --zones cannot be negative")
 	case local.Stores < 3:
 		return usageErrorf("--stores must be at least 3, for three replicas")
 	case local.Captures == 0:

@@ -59,7 +59,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.DurationVar(&cfg.Duration, "duration", cfg.Duration, "how long the load and the faults go on")
 	f.DurationVar(&cfg.Patience, "patience", cfg.Patience, "how long each step of recovery may take")
 	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "ordinary transactions to offer per second, beside the odd ones")
-	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject; stuck-disk and rack-loss only if they are named")
+	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject; stuck-disk, rack-loss and zone-loss only if they are named")
 	f.IntVar(&cfg.Bulk, "bulk", 0, bulkUsage)
 	f.StringSliceVar(&cfg.Hostile, "hostile", cfg.Hostile, hostileUsage)
 	f.BoolVar(&cfg.Trial, "trial", cfg.Trial, "then test how long those can hold the checkpoint, and that the cluster returns to calm")
@@ -67,6 +67,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.IntVar(&cfg.Controls, "controls", cfg.Controls, "number of control nodes: 1 or 3")
 	f.IntVar(&cfg.Stores, "stores", cfg.Stores, "number of stores")
 	f.IntVar(&cfg.Racks, "racks", 0, "number of racks among the stores (default: each is a rack of its own)")
+	f.IntVar(&cfg.Zones, "zones", 0, "number of zones among the nodes (default: none)")
 	f.IntVar(&cfg.Captures, "captures", cfg.Captures, "number of capture nodes; with 0, the bank tests the store alone")
 	f.IntVar(&cfg.Shards, "shards", cfg.Shards, "number of shards among the capture nodes")
 	f.Var(&cfg.Stalls, "stalls", stallsUsage)
@@ -95,6 +96,12 @@ the command that repeats the run. It needs Linux, but not root.`,
 		}
 		if cfg.Racks < 0 || slices.Contains(cfg.Faults, fault.RackLoss) && (cfg.Racks < 3 || cfg.Stores < 2*cfg.Racks || cfg.Captures == 0) {
 			return usageErrorf("--racks must be at least zero, and rack-loss needs at least 3, with two stores in each and a capture node")
+		}
+		if cfg.Zones < 0 || slices.Contains(cfg.Faults, fault.ZoneLoss) && (cfg.Zones < 3 || cfg.Stores < cfg.Zones || cfg.Controls < 3 || cfg.Captures < 2*cfg.Shards || cfg.Soak) {
+			return usageErrorf("--zones must be at least zero, and zone-loss needs at least 3, with a store in each, three control nodes, two capture nodes for each shard, and no --soak")
+		}
+		if cfg.Zones > 0 && slices.Contains(cfg.Faults, fault.RackLoss) {
+			return usageErrorf("rack-loss waits for the rack's replicas to be replaced, which control may not do among --zones: leave out one of the two")
 		}
 		if cfg.PreviousBinary != "" && (cfg.Controls < 3 || cfg.Captures != 0 && cfg.Captures < 2*cfg.Shards || cfg.Soak) {
 			return usageErrorf("--previous-binary restarts every node with a permit, so it needs three control nodes, two capture nodes for each shard, and no --soak")

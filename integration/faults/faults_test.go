@@ -44,6 +44,9 @@ func TestPromisesHold(t *testing.T) {
 		{"lost racks", func(c *verify.Config) {
 			c.Stores, c.Racks, c.Duration, c.Faults = 6, 3, 40*time.Second, []string{fault.RackLoss, "reshape"}
 		}},
+		{"lost zones", func(c *verify.Config) {
+			c.Stores, c.Zones, c.Duration, c.Faults = 7, 3, 40*time.Second, []string{fault.ZoneLoss, "reshape"}
+		}},
 	} {
 		cfg := verify.Defaults()
 		cfg.Seed, cfg.Patience, cfg.Binary = uint64(100+i), 2*time.Minute, clustertest.Binary(t)
@@ -78,6 +81,9 @@ func mustHold(t *testing.T, cfg verify.Config) {
 	}
 	if cfg.Bulk > 0 && v.Commits[clients.BulkKind] == 0 {
 		t.Error("none of the bulk load was committed")
+	}
+	if cfg.Zones > 0 && v.Faults[fault.ZoneLoss] == 0 {
+		t.Error("no zone was lost")
 	}
 	if cfg.Racks > 0 && v.Faults[fault.RackLoss] == 0 {
 		t.Error("no rack was lost")

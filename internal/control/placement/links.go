@@ -64,12 +64,13 @@ func (p *Planner) linked(c directory.Copyset) bool {
 
 // canFill reports whether a store that leads r could send it to those of a copyset that lack it.
 func (p *Planner) canFill(leader uint64, r *directory.Range, c directory.Copyset) bool {
-	return !slices.ContainsFunc(c[:], func(id uint64) bool { return !r.VoterOn(id) && p.broken(leader, id) })
+	return len(p.silences) == 0 || !slices.ContainsFunc(c[:], func(id uint64) bool { return !r.VoterOn(id) && p.broken(leader, id) })
 }
 
 // mendTo returns the task that moves r to the nearest copyset whose stores are in touch.
 // If there is none, a third replica behind a broken link is better than none, and may need another leader first.
 func (p *Planner) mendTo(r *directory.Range, reason Reason) *Task {
+	p.searches++
 	to, ok := p.nearest(r, reason, func(c directory.Copyset) bool { return p.linked(c) && p.canFill(r.Leader, r, c) })
 	if !ok && len(p.silences) > 0 {
 		to, ok = p.nearest(r, reason, func(directory.Copyset) bool { return true })

@@ -17,7 +17,7 @@ import (
 
 // A world runs a Planner against stores that do at once what they are told.
 type world struct {
-	t       *testing.T
+	t       testing.TB
 	now     time.Time
 	dir     *directory.Directory
 	planner *Planner
@@ -28,7 +28,7 @@ type world struct {
 }
 
 // newWorld returns stores in racks of the given sizes, with n ranges scattered over them.
-func newWorld(t *testing.T, n int, racks ...int) *world {
+func newWorld(t testing.TB, n int, racks ...int) *world {
 	w := &world{t: t, now: time.Unix(1e9, 0), dir: directory.New()}
 	w.planner = New(Config{}, w.dir)
 	for rack, size := range racks {

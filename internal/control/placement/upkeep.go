@@ -17,6 +17,9 @@ const (
 	rangesPerWalk = 4096
 	// repairsPerStore is how many of a lost store's ranges one call looks at.
 	repairsPerStore = 512
+	// A search for a range's new place is in vain if no store has the room or the budget just then. One call gives up
+	// after so many of those for a lost store, and in its walk. The next call goes on from there.
+	vainPerStore, vainPerWalk = 8, 512
 	// Two ranges are small if together they have under a mergeDivisor-th of the
 	// most bytes, and quiet if each has at most quietRate requests a second.
 	mergeDivisor = 32
@@ -38,6 +41,13 @@ func (p *Planner) Upkeep() []*Task {
 			tasks = append(tasks, t)
 		}
 	}
+	vain := 0
+	mend := func(r *directory.Range) {
+		begun, searches := len(tasks), p.searches
+		if begin(p.mend(r)); len(tasks) == begun {
+			vain += p.searches - searches
+		}
+	}
 	for id := range p.stores {
 		if s := &p.stores[id]; s.Up && (s.Stopping || s.Full || s.Damaged || s.ailing || !s.planned || p.lingers(s)) && s.leaders > 0 {
 			for _, r := range p.dir.Store(s.Id).Ranges {
@@ -55,8 +65,9 @@ func (p *Planner) Upkeep() []*Task {
 	}
 	for id := range p.stores {
 		if s := &p.stores[id]; id != 0 && !s.planned {
-			for _, r := range p.sample(s, &s.moveCursor, repairsPerStore) {
-				begin(p.mend(r))
+			vain = 0
+			for left := min(repairsPerStore, len(p.dir.Store(s.Id).Ranges)); left > 0 && vain < vainPerStore; left-- {
+				mend(p.sample(s, &s.moveCursor, 1)[0])
 			}
 		}
 	}
@@ -77,13 +88,14 @@ func (p *Planner) Upkeep() []*Task {
 		}
 	}
 	walked := 0
+	vain = 0
 	var left *directory.Range
 	for r := range p.dir.Overlapping(span.Span{Start: p.cursor}) {
-		if p.cursor = r.Start; walked == rangesPerWalk {
+		if p.cursor = r.Start; walked == rangesPerWalk || vain == vainPerWalk {
 			p.cursor = left.Start // So that this pair is looked at too.
 			return tasks
 		}
-		begin(p.mend(r))
+		mend(r)
 		begin(p.split(r))
 		begin(p.mergeSmall(left, r))
 		walked, left = walked+1, r

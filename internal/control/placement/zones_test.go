@@ -23,7 +23,7 @@ func (w *world) label(id uint64, rackSize, zones int) {
 }
 
 // newZonedWorld has racks of four stores.
-func newZonedWorld(t *testing.T, ranges, racks, zones int) *world {
+func newZonedWorld(t testing.TB, ranges, racks, zones int) *world {
 	w := newWorld(t, ranges, slices.Repeat([]int{4}, racks)...)
 	for _, s := range w.stores {
 		w.label(s.Id, 4, zones)
@@ -196,9 +196,9 @@ func (w *world) fillDisks(size uint64) (fullest float64) {
 
 func TestNoRepairFillsADiskBeyond85Percent(t *testing.T) {
 	t.Parallel()
-	w := newZonedWorld(t, 3600, 9, 3)
+	w := newZonedWorld(t, 1800, 9, 3)
 	w.setSizes(func(int) uint64 { return 600e6 })
-	const size = 250e9 // 72% full.
+	const size = 125e9 // 72% full.
 	w.set(false, w.inZone("z0")...)
 	w.planner.Obey(&pb.PlacementOrders{WithoutZones: []string{"z0"}})
 	var fullest float64

@@ -28,6 +28,8 @@ type Scenario struct {
 	afterwards deed // Once the load has ended.
 	// tellsCaptures says that the proxies know which connections the capture nodes have made.
 	tellsCaptures bool
+	// tellsAll says that every node has a proxy, and that those know which node has made each connection.
+	tellsAll bool
 	// separable says that any of the disturbances may be played without the others.
 	separable bool
 	summarize func(*stage, *summary)
@@ -63,9 +65,9 @@ func (sc Scenario) choose(only string) ([]act, error) {
 	var known []string
 	var acts []act
 	for _, a := range sc.acts {
-		name, isRecovery := strings.CutPrefix(a.window, afterPrefix)
+		name := strings.TrimPrefix(strings.TrimPrefix(a.window, afterPrefix), stillPrefix)
 		always := name == result.WarmUp || name == before.window || name == after.window
-		if !always && !isRecovery {
+		if !always && name == a.window {
 			known = append(known, name)
 		}
 		if always || slices.Contains(names, name) {
@@ -103,7 +105,8 @@ func disturbed(acts ...act) []act {
 }
 
 // afterPrefix begins the name of the window in which to recover from one disturbance among several.
-const afterPrefix = "after "
+// stillPrefix begins that of one in which it goes on.
+const afterPrefix, stillPrefix = "after ", "still "
 
 // inTurn follows each act with a window of so many seconds to recover in.
 func inTurn(recovery int, acts ...act) []act {
@@ -221,6 +224,12 @@ func Scenarios() []Scenario {
 		}, {
 			Name: "rack-killed", About: "the oracle goes silent and stays so; then a rack is killed, and is re-replicated", NeedsOwnCluster: true,
 			resize: rackOf3000Leaders, acts: []act{warmUp, before, {"oracle silent", 5, silence(theOracle)}, {"rack dead", 15, (*stage).killFirstRack}, {"re-replication", mainWindow, (*stage).awaitRepair}},
+		}, {
+			Name: "zone-loss", About: "the oracle's zone is killed, frozen, slowed, cut off, and cut off one way, in turn", NeedsOwnCluster: true,
+			resize: threeZones, setUp: needThreeZones, acts: zoneFaults(true), separable: true, proxied: true, tellsAll: true,
+		}, {
+			Name: "zone-down", About: "the oracle's zone is killed, and later frozen; no proxy adds to the load", NeedsOwnCluster: true,
+			resize: threeZones, setUp: needThreeZones, acts: zoneFaults(false), separable: true,
 		}, {
 			Name: "silent-store", About: "one store goes silent", NeedsOwnCluster: true,
 			resize: lasting(10), acts: disturbed(act{"store silent", mainWindow, silence(firstStore)}, act{"store returns", 10, (*stage).wake}),

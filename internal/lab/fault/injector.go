@@ -51,6 +51,7 @@ var kinds = []kind{
 	{"clock-skew", false, (*turn).clockSkew},
 	{StuckDisk, false, (*turn).stuckDisk},
 	{RackLoss, false, (*turn).rackLoss},
+	{ZoneLoss, true, (*turn).zoneLoss},
 }
 
 // Kinds lists the faults by name.
@@ -74,7 +75,7 @@ type Plan struct {
 	Injected func(kind, detail string, lasted time.Duration)
 	// Exited hears of each node that exits by itself. The node is started again.
 	Exited func(error)
-	// Clients is needed only for RackLoss.
+	// Clients is needed only for RackLoss and ZoneLoss.
 	Clients Clients
 }
 
@@ -83,8 +84,10 @@ type injector struct {
 	Plan
 	// A role's entry is held from the loss of a disk until that is made good.
 	diskLoss map[cluster.Role]*sync.Mutex
-	// inForce is shared by all faults but the loss of a rack, which holds it alone.
+	// inForce is shared by all faults but the loss of a rack or a zone, which holds it alone.
 	inForce sync.RWMutex
+	// zonesLost counts those faults. inForce guards it.
+	zonesLost int
 }
 
 // Inject carries out the plan until ctx ends, and returns with every fault
@@ -137,7 +140,7 @@ func (in *injector) runLane(ctx context.Context, deck []kind, lane int) error {
 // take injects one fault and undoes it.
 func (t *turn) take(k kind) error {
 	lock := t.inForce.RLocker()
-	if k.name == RackLoss {
+	if k.name == RackLoss || k.name == ZoneLoss {
 		lock = &t.inForce
 	}
 	lock.Lock()

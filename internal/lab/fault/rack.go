@@ -42,12 +42,9 @@ func (t *turn) rackLoss() error {
 	if !t.awaitThreeRacks() {
 		return nil
 	}
-	var churn sync.WaitGroup
-	defer churn.Wait()
-	churning, stop := context.WithCancel(t.ctx)
+	stop, await := t.beginChurn()
+	defer await()
 	defer stop()
-	churn.Go(func() { t.Clients.Churn(churning) })
-	sleep.For(t.ctx, t.between(minChurn, maxChurn))
 
 	return t.own(nodes, func() (err error) {
 		lost := time.Now()
@@ -76,6 +73,15 @@ func (t *turn) rackLoss() error {
 		}
 		return err
 	})
+}
+
+// beginChurn returns once moves and merges have gone on for a while.
+func (t *turn) beginChurn() (stop, await func()) {
+	var churn sync.WaitGroup
+	churning, stop := context.WithCancel(t.ctx)
+	churn.Go(func() { t.Clients.Churn(churning) })
+	sleep.For(t.ctx, t.between(minChurn, maxChurn))
+	return stop, churn.Wait
 }
 
 // replaced returns an attempt that succeeds once all ranges are whole without a rack.

@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
@@ -169,6 +170,7 @@ type status struct {
 	Ready  bool
 	Oracle string
 	Stores []storeStatus
+	Zones []adminapi.Zone
 }
 
 type storeStatus struct {

@@ -67,6 +67,7 @@ type Config struct {
 	Controls int // 1 or 3.
 	Stores   int
 	Racks    int // With none, each store is a rack of its own.
+	Zones int // With none, no node has a zone.
 	Captures int // With none, only the store is tested, by the bank and the registers.
 	Shards   int
 	// Soak also demands that every node's use of memory, disk, goroutines and
@@ -97,13 +98,15 @@ func Faults() []string { return append(fault.Kinds(), reshape, clients.Collectio
 
 // Defaults returns a run of one minute with every fault but the stuck disk, which
 // asks more of the kernel and changes the timing of every sync, and the loss of a
-// rack, which needs more stores.
+// rack or a zone, which need more stores.
 func Defaults() Config {
-	faults := slices.DeleteFunc(Faults(), func(name string) bool { return name == fault.StuckDisk || name == fault.RackLoss })
+	faults := slices.DeleteFunc(Faults(), func(name string) bool { return name == fault.StuckDisk || isWide(name) })
 	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: faults, Overlap: 2,
 		Hostile: clients.HostileWriters(), Trial: true,
 		Controls: 3, Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
 }
+
+func isWide(kind string) bool { return kind == fault.RackLoss || kind == fault.ZoneLoss }
 
 // Command returns the command line that repeats the run.
 func (c Config) Command() string {
@@ -124,6 +127,7 @@ func (c Config) Command() string {
 	flag("controls", c.Controls, d.Controls)
 	flag("stores", c.Stores, d.Stores)
 	flag("racks", c.Racks, d.Racks)
+	flag("zones", c.Zones, d.Zones)
 	flag("captures", c.Captures, d.Captures)
 	flag("shards", c.Shards, d.Shards)
 	flag("soak", c.Soak, d.Soak)
@@ -170,17 +174,17 @@ func emptyDir(dir string) (string, error) {
 	return dir, nil
 }
 
-// beginStorm returns a context for the load and the faults. It lasts for cfg.Duration, and then until a rack has been lost, if one
+// beginStorm returns a context for the load and the faults. It lasts for cfg.Duration, and then until a rack or a zone has been lost, if one
 // is to be. That fault first waits for every range to be on three racks, which on a crowded machine can take the whole run.
 func beginStorm(ctx context.Context, cfg Config) (stormy context.Context, calm context.CancelFunc, noteFault func(kind string)) {
-	if !slices.Contains(cfg.Faults, fault.RackLoss) {
+	if !slices.ContainsFunc(cfg.Faults, isWide) {
 		stormy, calm = context.WithTimeout(ctx, cfg.Duration)
 		return stormy, calm, func(string) {}
 	}
 	end := time.Now().Add(cfg.Duration)
 	stormy, calm = context.WithDeadline(ctx, end.Add(cfg.Patience))
 	return stormy, calm, func(kind string) {
-		if kind == fault.RackLoss {
+		if isWide(kind) {
 			time.AfterFunc(time.Until(end), calm)
 		}
 	}
@@ -339,7 +343,7 @@ func (c Config) retention() time.Duration {
 
 func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 	rig, err := fault.NewRig(cluster.Config{Binary: cfg.Binary, Dir: dir,
-		Controls: cfg.Controls, Stores: cfg.Stores, Racks: cfg.Racks, Captures: cfg.Captures, Shards: cfg.Shards, DecisionLog: cfg.firstLogMode(),
+		Controls: cfg.Controls, Stores: cfg.Stores, Racks: cfg.Racks, Zones: cfg.Zones, Captures: cfg.Captures, Shards: cfg.Shards, DecisionLog: cfg.firstLogMode(),
 		Customize: func(n *cluster.Node) {
 			n.Binary, n.Env = cfg.PreviousBinary, []string{"RANGEFEED_LOG_LEVEL=debug"}
 			switch {
