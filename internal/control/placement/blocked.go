@@ -52,7 +52,9 @@ func (p *Planner) whyNoPlace(r *directory.Range) string {
 		case !s.Up:
 			reason = "down"
 		case s.Full || s.ShortOfRoom || !s.holds(r):
-			reason = "short of room"
+			if reason = "short of room"; p.crowding() {
+				reason = "over 60% full, which is the limit while a third rack is down: bring it back, add stores, or give its stores up with `rangefeed store lost`"
+			}
 		case s.Permitted || s.Stopping:
 			reason = "about to stop"
 		case !s.sound():

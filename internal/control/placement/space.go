@@ -2,9 +2,11 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A store's fill is the share of its capacity that its data takes. Its capacity is what it could hold before it was short of room.
@@ -17,6 +19,8 @@ const (
 	pressedFill, fillMargin = 0.7, 0.05
 	// No move takes a store above mostOfDisk of its whole disk. The rest is for the writes that go on meanwhile.
 	mostOfDisk = 0.85
+	// A repair that puts two replicas in one rack, only because the third is down, is worth less. It stops at crowdingShare.
+	crowdingShare = 0.6
 	// reclaimTime is about how long compactions may take to give back the space of a replica that has left.
 	reclaimTime = 5 * time.Minute
 )
@@ -24,7 +28,7 @@ const (
 // A disk predicts a store's fill from the sizes of its ranges, since what the store reports lags behind its moves.
 type disk struct {
 	capacity float64 // 0 if unknown.
-	// mostFill is the fill at which it has mostOfDisk, or is short of room if that comes first.
+	// mostFill is the fill beyond which no move may take it.
 	mostFill float64
 	// overhead is what the store takes beyond that, such as its Raft log.
 	overhead float64
@@ -43,9 +47,6 @@ func (d *disk) observe(s Store, bytes int, elapsed time.Duration) {
 	if d.capacity = float64(s.UsedBytes + s.RoomBytes); s.RoomBytes == 0 && !s.ShortOfRoom {
 		d.capacity = 0
 	}
-	if d.mostFill = 1; d.capacity > 0 && s.FreeBytes > 0 {
-		d.mostFill = min(1, mostOfDisk*float64(s.UsedBytes+s.FreeBytes)/d.capacity)
-	}
 	density := cmp.Or(d.density, 1)
 	if bytes > 0 {
 		density = min(float64(s.UsedBytes)/float64(bytes), maxDensity)
@@ -58,6 +59,35 @@ func (d *disk) observe(s Store, bytes int, elapsed time.Duration) {
 		density = max(d.density+(density-d.density)*fade, min(float64(s.UsedBytes)/d.held, density))
 	}
 	d.density = density
+}
+
+// limitFills follows the making of the plan.
+func (p *Planner) limitFills() {
+	share := mostOfDisk
+	if p.crowding() {
+		share = crowdingShare
+	}
+	for id := range p.stores {
+		s := &p.stores[id]
+		if s.mostFill = 1; s.capacity > 0 && s.FreeBytes > 0 {
+			s.mostFill = min(1, share*float64(s.UsedBytes+s.FreeBytes)/s.capacity)
+		}
+	}
+}
+
+// crowding reports whether ranges must share racks, for want of one that is down and that no operator has given up.
+func (p *Planner) crowding() bool {
+	if p.plan.apart[rackLevel] == directory.Replicas {
+		return false
+	}
+	var sites []site
+	for id := 1; id < len(p.stores); id++ {
+		s := &p.stores[id]
+		if s.planned || s.State == pb.StoreInfo_STATE_ACTIVE && s.replicas > 0 && !slices.Contains(p.orders.GetWithoutZones(), s.Zone) {
+			sites = append(sites, s.site)
+		}
+	}
+	return countApart(slices.Values(sites), rackLevel) > p.plan.apart[rackLevel]
 }
 
 // fill returns the store's fill once all running tasks are done, and it has been given some more bytes.

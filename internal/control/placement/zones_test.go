@@ -211,6 +211,26 @@ func TestNoRepairFillsADiskBeyond85Percent(t *testing.T) {
 	}
 }
 
+func TestRepairIntoTwoRacksStopsAt60PercentUntilTheThirdIsGivenUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 300, 2, 2, 2)
+	w.setSizes(func(int) uint64 { return 10e6 })
+	const size = 3e9 // Half full.
+	w.set(false, 1, 2)
+	for _, want := range []float64{0.6, 0.75} {
+		for range 200 {
+			w.fillDisks(size)
+			w.tick()
+		}
+		if fullest := w.fillDisks(size); fullest > want+0.03 || fullest < want-0.01 {
+			t.Errorf("the fullest disk is at %.0f%%, and not at %.0f%%", 100*fullest, 100*want)
+		}
+		for id := range uint64(2) {
+			w.edit(id+1, func(s *pb.StoreInfo) { s.State, s.Lost = pb.StoreInfo_STATE_DISPLACED, true })
+		}
+	}
+}
+
 func TestRepairCanBePausedAndSlowed(t *testing.T) {
 	t.Parallel()
 	const rangeBytes, rate, seconds = 100e6, 50e6, 100

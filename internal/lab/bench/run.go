@@ -86,6 +86,7 @@ type stage struct {
 	backingUp     sync.Mutex
 	backedUpMB    float64
 	silenced      []*cluster.Node
+	heal          func() error // Nil unless a zone has been struck.
 	standby       *standbySite // Nil unless the scenario has one.
 	plannedSurges []surge      // For the session, once there is one.
 	hotCommits    map[int]int  // On the hot key, in each second.

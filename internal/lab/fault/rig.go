@@ -170,7 +170,7 @@ type status struct {
 	Ready  bool
 	Oracle string
 	Stores []storeStatus
-	Zones []adminapi.Zone
+	Zones  []adminapi.Zone
 }
 
 type storeStatus struct {

@@ -23,12 +23,8 @@ const (
 func (a *actor) loseARackAmidAChange() {
 	a.steered, a.calm = true, true
 	defer func() { a.steered, a.calm = false, false }()
-	a.sleep(time.Second) // Steps that were ordered earlier end.
-	for _, state := range a.control.ranges() {
-		if !a.steer(state.Range.Start, a.spreadGoal(), func(*pb.StepRequest) bool { return true }) {
-			a.history.Goals = append(a.history.Goals, history.Goal{What: "a range moves onto three racks", Missed: state.Range.String()})
-			return
-		}
+	if !a.spreadOverRacks() {
+		return
 	}
 
 	all := a.control.ranges()
@@ -61,6 +57,18 @@ func (a *actor) loseARackAmidAChange() {
 	for _, m := range lost {
 		m.wipe()
 	}
+}
+
+// spreadOverRacks reports whether every range has come to have a replica in each.
+func (a *actor) spreadOverRacks() bool {
+	a.sleep(time.Second) // Steps that were ordered earlier end.
+	for _, state := range a.control.ranges() {
+		if !a.steer(state.Range.Start, a.spreadGoal(), func(*pb.StepRequest) bool { return true }) {
+			a.history.Goals = append(a.history.Goals, history.Goal{What: "a range moves onto three racks", Missed: state.Range.String()})
+			return false
+		}
+	}
+	return true
 }
 
 // spreadGoal returns one store of each rack.

@@ -67,7 +67,7 @@ type Config struct {
 	Controls int // 1 or 3.
 	Stores   int
 	Racks    int // With none, each store is a rack of its own.
-	Zones int // With none, no node has a zone.
+	Zones    int // With none, no node has a zone.
 	Captures int // With none, only the store is tested, by the bank and the registers.
 	Shards   int
 	// Soak also demands that every node's use of memory, disk, goroutines and
