@@ -21,6 +21,8 @@ import (
 
 // gated names the file in internal/ that keeps a node from sending or storing it before version 4.
 var gated = map[string]string{
+	"CheckpointWaits.straggler":     "capture/report.go",
+	"PeerStats.echo_millis":         "store/chores.go",
 	"StoreStats.load":               "store/chores.go",
 	"ImportsRecord.since_founding":  "control/imports.go",
 	"StoreStats.loop_delay_micros":  "store/loop_delay.go",

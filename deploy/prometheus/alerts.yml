@@ -11,6 +11,31 @@ groups:
           summary: "Some range has not been resolved for {{ $value | humanizeDuration }}, so feeds of its keys stand still."
           runbook: docs/runbook.md#rangefeedcheckpointstuck
 
+      # Set these two limits to your own goals. The best capture node counts: one that is behind by itself has the next alert.
+      - alert: RangefeedCheckpointLagHigh
+        expr: min(histogram_quantile(0.99, rate(rangefeed_capture_checkpoint_lag_seconds_bucket[5m])) >= 0) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 checkpoint lag is {{ $value | humanizeDuration }}, even on the best capture node."
+          runbook: docs/runbook.md#rangefeedcheckpointlaghigh
+
+      - alert: RangefeedCommitsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(rangefeed_store_commit_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The stores take {{ $value | humanizeDuration }} to answer a commit, at the 99th percentile."
+          runbook: docs/runbook.md#rangefeedcommitsslow
+
+      - alert: RangefeedStoreStandsOut
+        expr: min by (store) (avg_over_time(rangefeed_control_store_stands_out[10m])) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.store }} is much slower than the others; `rangefeed status` says how."
+          runbook: docs/runbook.md#rangefeedstorestandsout
+
       - alert: RangefeedCaptureBehind
         expr: |
           timestamp(rangefeed_capture_checkpoint_timestamp_seconds) - rangefeed_capture_checkpoint_timestamp_seconds > 30

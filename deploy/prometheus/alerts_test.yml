@@ -121,6 +121,27 @@ tests:
         exp_samples:
           - {labels: '{alertname="RangefeedHotRange"}', value: 1}
 
+  - name: one slow store delays a tenth of the changes and commits, and an idle capture node does not hide that
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_capture_checkpoint_lag_seconds_bucket{instance="a", le="0.5"}', values: 0+900x39}
+      - {series: 'rangefeed_capture_checkpoint_lag_seconds_bucket{instance="a", le="1"}', values: 0+1000x39}
+      - {series: 'rangefeed_capture_checkpoint_lag_seconds_bucket{instance="a", le="+Inf"}', values: 0+1000x39}
+      - {series: 'rangefeed_capture_checkpoint_lag_seconds_bucket{instance="b", le="1"}', values: 0+0x39}
+      - {series: 'rangefeed_capture_checkpoint_lag_seconds_bucket{instance="b", le="+Inf"}', values: 0+0x39}
+      - {series: 'rangefeed_store_commit_seconds_bucket{instance="s1", le="0.5"}', values: 0+900x39}
+      - {series: 'rangefeed_store_commit_seconds_bucket{instance="s1", le="1"}', values: 0+1000x39}
+      - {series: 'rangefeed_store_commit_seconds_bucket{instance="s1", le="+Inf"}', values: 0+1000x39}
+      - {series: 'rangefeed_control_store_stands_out{instance="c1", store="1"}', values: 1+0x39}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RangefeedCheckpointLagHigh"}', value: 1}
+          - {labels: '{alertname="RangefeedCommitsSlow"}', value: 1}
+          - {labels: '{alertname="RangefeedStoreStandsOut"}', value: 1}
+
   - name: a control node that is cut off speaks only for itself
     interval: 1m
     input_series:

@@ -67,7 +67,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.SetCluster(link.ClusterID)
 	// It names no mark, so control never refuses it: a cache follows its cluster through a restore.
 	n.SetTimeline(func() node.Stamp { return node.Stamp{Timeline: link.Timeline()} }, func(theirs node.Stamp) bool { return theirs.Timeline == link.Timeline() })
-	c := &capture{cfg: cfg, node: n, link: link, history: backfill.New(backfill.Config{Directory: link, Dial: n.Dial, PreviousBytes: cfg.previousBytes()})}
+	c := &capture{lag: newLagMetric(), cfg: cfg, node: n, link: link, history: backfill.New(backfill.Config{Directory: link, Dial: n.Dial, PreviousBytes: cfg.previousBytes()})}
 	defer c.history.Close()
 	c.started = make(chan struct{})
 	c.front, err = serve.New(n, serve.Config{
@@ -97,6 +97,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 }
 
 type capture struct {
+	lag     lagMetric
 	cfg     Config
 	node    *node.Node
 	link    *uplink.Link

@@ -28,5 +28,6 @@ func (c *capture) openShard(cfg shard.Config) (*shard.Shard, error) {
 		}
 		c.node.Log.Warn("set the log aside, since it may have commits that a recovery of ranges has lost; it does not count towards --disk, so delete it or move it elsewhere", "kept", kept)
 	}
+	cfg.Sealed = c.lag.observe
 	return shard.Open(cfg)
 }

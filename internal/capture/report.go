@@ -59,13 +59,17 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 		for _, r := range readers {
 			r.BacklogBytes = p.shard.Backlog(timestamp.TS(r.GetCheckpoint()))
 		}
+		waits := p.intake.current.Load().Waits()
+		if c.node.Version.Active() < version.Fourth {
+			waits.Straggler = nil
+		}
 		blocker := cursor.BlockerOf(oldest)
 		c.link.Reporter().SetCapture(&pb.CaptureState{
 			Info:       &pb.CaptureInfo{Address: c.node.Addr, Zone: c.node.Zone, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
 			Checkpoint: uint64(p.intake.shown(oldest.Resolved)), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Previous.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
 			Readers: readers, HeardStores: p.intake.current.Load().Heard(), Unmoved: uint64(oldest.Resolved) <= p.intake.from.Load(),
-			MissedStore: p.intake.current.Load().Missed(), Waits: p.intake.current.Load().Waits(),
+			MissedStore: p.intake.current.Load().Missed(), Waits: waits,
 			Joined: uint64(p.intake.current.Load().Joined()), BrokenPromise: c.join.alarm.rings() && c.node.Version.Active() >= version.Fourth,
 			Build: pb.NewBuild(c.node.Version.Supports()), Run: c.node.Run,
 		})
@@ -98,6 +102,7 @@ func (c *capture) registerMetrics() {
 	cursors := func() cursor.Stats { return c.current.Load().cursors.Stats() }
 
 	frontier := func() timestamp.TS { return c.current.Load().intake.shown(c.checkpoint(span.Set{})) }
+	c.node.Metrics.MustRegister(c.lag)
 	gauge("checkpoint_timestamp_seconds", "The checkpoint, as Unix time.",
 		func() float64 { return seconds(max(frontier(), c.current.Load().intake.current.Load().Joined())) })
 	gauge("frontier_timestamp_seconds", "How far all stores are resolved, as Unix time. The join may take the checkpoint up to 5 s beyond it.",

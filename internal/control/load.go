@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 )
@@ -25,6 +27,25 @@ func (s *server) addLoads(stores []adminapi.Store) {
 		r := s.live.Find(func(d *directory.Directory) *directory.Range { return d.ByID(load.IndivisibleRange) })
 		if r != nil && s.cfg.Placement.TooBusy(r.Rate, line.RequestsPerSecond, hot, up) {
 			line.HotRange = &adminapi.HotRange{Range: r.Id, RequestsPerSecond: r.Rate, OneKey: load.OneKey}
+		}
+	}
+}
+
+// addEchoes gives each store of a census the lower quartile of the times that its peers wait for it.
+// One slow store, or one slow zone, makes that long for no other store.
+func (s *server) addEchoes(stores []adminapi.Store) {
+	echoes := map[uint64][]uint32{}
+	for _, line := range stores {
+		for _, peer := range s.live.Stats(line.ID).GetPeers() {
+			if line.Up && !peer.Suspected {
+				echoes[peer.StoreId] = append(echoes[peer.StoreId], peer.EchoMillis)
+			}
+		}
+	}
+	for i := range stores {
+		if all := echoes[stores[i].ID]; len(all) > 0 && stores[i].Up {
+			slices.Sort(all)
+			stores[i].EchoSeconds = float64(all[(len(all)-1)/4]) / 1e3
 		}
 	}
 }

@@ -34,6 +34,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		zoneDown   = describe("zone_down", "1 if fewer than half of this zone's stores are up.", "zone")
 		paused     = describe("repair_paused", "1 if an operator has paused repair.")
 		hotRange   = describe("hot_range_requests_per_second", "Requests to the busiest range that should be split and cannot be, or 0.")
+		standsOut  = describe("store_stands_out", "1 if a store is slow, or its disk, its answers or its watermarks are much slower than the median store's.", "store")
 		ready      = describe("ready", "1 if the ranges are ready as in status, and the stores have borne that out within a quarter of a second.")
 		waiting    = describe("waiting_replicas", "Replicas of restarted stores that wait to hear from this store.", "store")
 		stores     = describe("stores", "Stores, by state.", "state")
@@ -119,6 +120,13 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(captures, float64(len(s.live.CaptureList().Captures)))
 		for _, c := range s.live.Captures() {
 			census.Captures = append(census.Captures, s.describeCapture(c, 0))
+		}
+		standouts := map[uint64]bool{}
+		for _, out := range census.Standouts() {
+			standouts[out.Store] = true
+		}
+		for _, store := range census.Stores {
+			gauge(standsOut, is[standouts[store.ID]], fmt.Sprint(store.ID))
 		}
 		_, hasAllKeys := adminapi.MissingShards(census.Captures)
 		gauge(whole, is[hasAllKeys])

@@ -18,6 +18,7 @@ type metrics struct {
 	syncSeconds  prometheus.Histogram
 	writtenBytes prometheus.Counter
 	refusals     *prometheus.CounterVec
+	commits      *prometheus.HistogramVec
 	// ownRefusals has refusals alone, so that reading them gathers nothing else.
 	ownRefusals *prometheus.Registry
 }
@@ -46,7 +47,12 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	m.refusals = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: prefix + "refusals_total", Help: "Clients' requests refused, and connections cut off, for lack of room.",
 	}, []string{"reason"})
-	m.MustRegister(m.syncSeconds, m.refusals)
+	m.commits = prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: prefix + "commit_seconds", Help: "Time from the arrival of a sequenced commit's part, or of either call of a two-phase commit, to its answer.",
+		Buckets: []float64{.001, .0025, .005, .01, .02, .035, .05, .075, .1, .15, .25, .5, 1, 2.5, 10},
+	}, []string{"call"})
+	m.commits.WithLabelValues("sequenced")
+	m.MustRegister(m.syncSeconds, m.refusals, m.commits)
 	m.ownRefusals = prometheus.NewRegistry()
 	m.ownRefusals.MustRegister(m.refusals)
 	type stats = *replica.Stats

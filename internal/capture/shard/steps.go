@@ -96,6 +96,12 @@ func (s *Shard) publish(f log.Frame) error {
 	s.log.Append(f)
 	s.sealedChanges.Add(f.Sum.Count)
 	s.sealedBytes.Add(uint64(len(f.Changes)))
+	if s.cfg.Sealed != nil && len(f.Changes) > 0 {
+		s.mu.Lock()
+		newest := s.newest
+		s.mu.Unlock()
+		s.cfg.Sealed(f.Changes, newest)
+	}
 	if s.log.Stats().Unwritten <= s.cfg.TailBytes {
 		return nil
 	}

@@ -14,7 +14,7 @@ import (
 const longWait = 100 * time.Millisecond
 
 type metrics struct {
-	waits, longWaits             *prometheus.CounterVec
+	waits, longWaits, storeWaits *prometheus.CounterVec
 	behind                       *prometheus.HistogramVec
 	usualWaits                   *prometheus.SummaryVec
 	streams                      prometheus.Gauge
@@ -32,6 +32,9 @@ func newMetrics() *metrics {
 		longWaits: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "rangefeed_capture_checkpoint_long_wait_seconds_total", Help: "Waits of 100 ms or more between checkpoints, by their longest step and their store.",
 		}, []string{"step", "store"}),
+		storeWaits: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "rangefeed_capture_checkpoint_store_wait_seconds_total", Help: "Time between checkpoints, however short, by the store that came last.",
+		}, []string{"store"}),
 		behind: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "rangefeed_capture_stores_behind_seconds", Help: "How far behind the newest watermark a share of the stores is at most, at random moments.",
 			Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
@@ -51,7 +54,7 @@ func (m *metrics) register(r prometheus.Registerer) (unregister func()) {
 	if r == nil {
 		return func() {}
 	}
-	all := []prometheus.Collector{m.streams, m.frames, m.bytes, m.subscriptions, m.waits, m.longWaits, m.behind, m.usualWaits}
+	all := []prometheus.Collector{m.streams, m.frames, m.bytes, m.subscriptions, m.waits, m.longWaits, m.storeWaits, m.behind, m.usualWaits}
 	r.MustRegister(all...)
 	return func() {
 		for _, c := range all {
@@ -64,6 +67,7 @@ func (m *metrics) countWait(w wait) {
 	for step, d := range w.steps {
 		m.waits.WithLabelValues(pb.Wait(step).Name()).Add(d.Seconds())
 	}
+	m.storeWaits.WithLabelValues(strconv.FormatUint(w.store, 10)).Add(w.took.Seconds())
 	if w.took-min(w.steps[pb.Wait_WAIT_FENCE], beat.RestGap) >= longWait {
 		m.longWaits.WithLabelValues(w.longestStep().Name(), strconv.FormatUint(w.store, 10)).Add(w.took.Seconds())
 	}

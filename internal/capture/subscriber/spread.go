@@ -20,20 +20,25 @@ type spread struct {
 	steps           steps         // What the latest watermarks of those nine in ten waited for, on average.
 }
 
-// spread covers the stores that lead a range, and reports whether there are any.
-func (c *Core) spread() (sp spread, ok bool) {
-	var leaders []*stream
+// leaders returns the streams of the stores that lead a range, the newest watermark first.
+func (c *Core) leaders() (leaders []*stream) {
 	for _, s := range c.streams {
 		if len(s.claims) > 0 && s.watermark > 0 {
 			leaders = append(leaders, s)
 		}
 	}
-	if len(leaders) == 0 {
-		return sp, false
-	}
 	slices.SortFunc(leaders, func(a, b *stream) int {
 		return cmp.Or(cmp.Compare(b.watermark, a.watermark), cmp.Compare(a.store, b.store))
 	})
+	return leaders
+}
+
+// spread covers those stores, and reports whether there are any.
+func (c *Core) spread() (sp spread, ok bool) {
+	leaders := c.leaders()
+	if len(leaders) == 0 {
+		return sp, false
+	}
 	quickest := func(percent int) []*stream { return leaders[:(len(leaders)*percent+99)/100] }
 	behind := func(some []*stream) time.Duration { return some[0].watermark.Sub(some[len(some)-1].watermark) }
 	most := quickest(90)
@@ -48,9 +53,13 @@ func (c *Core) spread() (sp spread, ok bool) {
 
 // sampleSpread looks at random moments, so that it keeps step with no cadence of the stores.
 func (s *Subscriber) sampleSpread(ctx context.Context) {
+	s.mu.Lock()
+	s.stragglers = stragglers{}
+	s.mu.Unlock()
 	for sleep.For(ctx, rand.N(2*meanSpreadGap)) {
 		s.mu.Lock()
 		sp, ok := s.core.spread()
+		s.stragglers.observe(s.core.leaders())
 		s.mu.Unlock()
 		if !ok {
 			continue

@@ -99,7 +99,7 @@ func (r *recentWaits) add(w wait, now time.Time) {
 func (s *Subscriber) Waits() *pb.CheckpointWaits {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all := &pb.CheckpointWaits{Micros: make([]uint64, pb.Waits)}
+	all := &pb.CheckpointWaits{Micros: make([]uint64, pb.Waits), Straggler: s.stragglers.worst()}
 	for _, p := range s.waits.periods {
 		for step, d := range p.steps {
 			all.Micros[step] += uint64(d.Microseconds())

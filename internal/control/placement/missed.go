@@ -17,5 +17,5 @@ func (j *Judge) Miss(by *pb.CaptureState, watermark timestamp.TS, captures []*pb
 			return false
 		}
 	}
-	return j.mark(by.MissedStore, now)
+	return j.markFor(by.MissedStore, "its silence held the checkpoint of some shard", now)
 }

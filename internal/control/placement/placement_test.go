@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -528,6 +529,9 @@ func TestOnlyAStoreFarBehindItsPeersIsSlow(t *testing.T) {
 		}
 		if got := [3]bool{j.Slow(1), j.Slow(2), j.Slow(3)}; got != c.want {
 			t.Errorf("%s: slow is %v, want %v", name, got, c.want)
+		}
+		if why := j.Why(1) + j.Why(2) + j.Why(3); (why == "") != (c.want == [3]bool{}) || strings.Contains(why, "disk took 300ms") != (name == "a slow disk") {
+			t.Errorf("%s: the reason is %q", name, why)
 		}
 	}
 }

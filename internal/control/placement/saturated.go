@@ -42,7 +42,7 @@ func (j *Judge) observeLoops(now time.Time, stats map[uint64]*pb.StoreStats) {
 		switch {
 		case j.Saturated(id, now) && delay(id) > time.Duration(recoveredShare*float64(limit)):
 			late[id] = since
-			j.mark(id, now)
+			j.markFor(id, "work waits much longer for its CPU than on other stores", now)
 		case delay(id) <= max(limit, amongWorst):
 		case was:
 			late[id] = since

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -35,6 +36,7 @@ type Judge struct {
 	behindSince map[uint64]time.Time
 	lateSince   map[uint64]time.Time // See saturated.go.
 	spells      map[uint64]spell     // The latest of each store that is slow.
+	why         map[uint64]string    // What began that spell.
 	unheard     map[uint64]bool      // By some shard, at the last look.
 	spareable   bool                 // The other stores could lead all that those do.
 	sites       map[uint64]site      // Of the stores that are up.
@@ -98,7 +100,23 @@ func (j *Judge) Accuse(id uint64, stats func(store uint64) *pb.StoreStats, now t
 			}
 		}
 	}
-	return 2*accusers > witnesses && j.mark(id, now)
+	return 2*accusers > witnesses && j.markFor(id, "most of its peers wait much longer for it than for others", now)
+}
+
+// Why says why a store is slow, or returns "".
+func (j *Judge) Why(id uint64) string {
+	if !j.Slow(id) {
+		return ""
+	}
+	return j.why[id]
+}
+
+// markFor is mark, with the reason as a person reads it.
+func (j *Judge) markFor(id uint64, why string, now time.Time) (began bool) {
+	if began = j.mark(id, now); began {
+		j.why[id] = why
+	}
+	return began
 }
 
 // mark reports whether a spell has only now begun. The others must be able to
@@ -154,6 +172,7 @@ func (j *Judge) locate(up []uint64) {
 func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures ...*pb.CaptureState) {
 	if j.spells == nil {
 		j.behindSince, j.spells = map[uint64]time.Time{}, map[uint64]spell{}
+		j.why = map[uint64]string{}
 	}
 	syncTime := func(id uint64) time.Duration {
 		return time.Duration(min(stats[id].GetSyncDelayMicros(), uint64(time.Hour.Microseconds()))) * time.Microsecond
@@ -177,7 +196,14 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 			j.behindSince[id] = now
 		}
 		if known && now.Sub(since) >= slowAfter {
-			j.mark(id, now)
+			switch {
+			case cutOff[id]:
+				j.markFor(id, "most of its peers do not hear it", now)
+			case unheard[id]:
+				j.markFor(id, "no capture node of some shard hears it", now)
+			default:
+				j.markFor(id, fmt.Sprintf("its disk took %s to sync", syncTime(id).Round(time.Millisecond)), now)
+			}
 		}
 	}
 	j.observeLoops(now, stats)

@@ -14,27 +14,29 @@ const maxKeyRunes = 48
 // An overview is all that the page draws. It changes with the page, and is not
 // part of the API.
 type overview struct {
-	At               int64            `json:"at"`
-	Ready            bool             `json:"ready"`
-	Oracle           string           `json:"oracle"`
-	Verdict          verdict          `json:"verdict"`
-	Ranges           int              `json:"ranges"`
-	Leaderless       int              `json:"leaderless"`
-	UnderReplicated  int              `json:"under_replicated"`
-	Racks            int              `json:"racks"`
-	Zones            []zone           `json:"zones"`
-	ChangesPerSecond uint64           `json:"changes_per_second"`
-	HistoryMs        *int64           `json:"history_ms"` // Nil while nothing has been collected.
-	History          []sample         `json:"history"`
-	Cells            []cell           `json:"cells"`
-	Stores           []store          `json:"stores"`
-	Refusing         strains          `json:"refusing"`
-	HotKeys          strains          `json:"hot_keys"`
-	Captures         []capture        `json:"captures"`
-	Consumers        []consumer       `json:"consumers"`
-	Sinks            []sink           `json:"sinks"`
-	ClusterVersion   uint32           `json:"cluster_version"`
-	Builds           []adminapi.Build `json:"builds"`
+	At               int64               `json:"at"`
+	Ready            bool                `json:"ready"`
+	Oracle           string              `json:"oracle"`
+	Verdict          verdict             `json:"verdict"`
+	Ranges           int                 `json:"ranges"`
+	Leaderless       int                 `json:"leaderless"`
+	UnderReplicated  int                 `json:"under_replicated"`
+	Racks            int                 `json:"racks"`
+	Zones            []zone              `json:"zones"`
+	ChangesPerSecond uint64              `json:"changes_per_second"`
+	HistoryMs        *int64              `json:"history_ms"` // Nil while nothing has been collected.
+	History          []sample            `json:"history"`
+	Cells            []cell              `json:"cells"`
+	Stores           []store             `json:"stores"`
+	Refusing         strains             `json:"refusing"`
+	HotKeys          strains             `json:"hot_keys"`
+	HotRanges        strains             `json:"hot_ranges"`
+	Standouts        []adminapi.Standout `json:"standouts"`
+	Captures         []capture           `json:"captures"`
+	Consumers        []consumer          `json:"consumers"`
+	Sinks            []sink              `json:"sinks"`
+	ClusterVersion   uint32              `json:"cluster_version"`
+	Builds           []adminapi.Build    `json:"builds"`
 }
 
 // A cell is some neighbouring ranges, described by the slowest.
@@ -66,6 +68,7 @@ func (h *history) overview(r Reading) *overview {
 		ClusterVersion: r.ClusterVersion, Builds: r.Builds,
 	}
 	o.Refusing, o.HotKeys = r.strains()
+	o.HotRanges, o.Standouts = r.hotRanges(), r.Standouts()
 	if r.Horizon != 0 {
 		o.HistoryMs = millis(r.Now.Sub(r.Horizon))
 	}

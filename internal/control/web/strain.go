@@ -8,7 +8,7 @@ import (
 // maxStrains of each kind are listed.
 const maxStrains = 5
 
-// A strain is a store that refuses requests, or its hot key.
+// A strain is a store that refuses requests, or its hot key or range.
 type strain struct {
 	Store     uint64 `json:"store"`
 	Address   string `json:"address"`
@@ -38,6 +38,16 @@ func (r Reading) strains() (refusing, hotKeys strains) {
 		}
 	}
 	return worstOf(refusals), worstOf(keys)
+}
+
+func (r Reading) hotRanges() strains {
+	ranges := []strain{}
+	for _, s := range r.Stores {
+		if h := s.HotRange; h != nil {
+			ranges = append(ranges, strain{Store: s.ID, Address: s.Address, PerSecond: uint64(h.RequestsPerSecond), What: h.Why(), Range: h.Range})
+		}
+	}
+	return worstOf(ranges)
 }
 
 func worstOf(all []strain) strains {

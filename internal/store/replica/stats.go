@@ -81,7 +81,7 @@ func (mon *monitor) stats() Stats {
 		if p.Active {
 			s.Peers = append(s.Peers, &pb.PeerStats{
 				StoreId: p.Store, Suspected: p.Suspected, Slow: p.Slow(), WaitingReplicas: waiting[p.Store], Independent: !reliedOn[p.Store],
-				Needed: needed[p.Store],
+				Needed: needed[p.Store], EchoMillis: uint32(p.ShortestEcho().Milliseconds()),
 			})
 		}
 	}

@@ -115,12 +115,21 @@ function drawStrains(table, headings, { worst, more }, subject) {
   if (more > 0) table.append(element("tr", "", element("th", "", `and ${count(more)} more, none worse`)));
 }
 
+function drawStandouts(table, all) {
+  const shown = 5;
+  table.parentElement.hidden = all.length === 0;
+  drawTable(table, ["Store", "How"], all.slice(0, shown).map(s => [titled(s.store, s.address), cell("", ...s.signs.map(sign => element("div", "", sign)))]), "");
+  if (all.length > shown) table.append(element("tr", "", element("th", "", `and ${count(all.length - shown)} more, none worse`)));
+}
+
 function draw(o) {
   drawVerdict(o.ready ? { text: "ready", tone: "good" } : { text: "not ready", tone: "slow" }, o.verdict);
   $("facts").textContent = o.oracle ? `oracle ${o.oracle}` : "no oracle";
   drawStrains($("hot-keys"), ["Key", "Conflicts/s", "Store"], o.hot_keys,
     s => titled(s.what || "Not shown to a monitor", s.range ? `range ${s.range}` : ""));
   drawStrains($("refusing"), ["Main reason", "Refusals/s", "Store"], o.refusing, s => s.what);
+  drawStrains($("hot-ranges"), ["Range", "Requests/s", "Store"], o.hot_ranges, s => titled(s.range, s.what));
+  drawStandouts($("standouts"), o.standouts ?? []);
   drawTiles(o);
   drawChart($("chart"), $("chart-legend"), o.history, o.at);
   keyspace.draw(o.cells);
