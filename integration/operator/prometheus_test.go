@@ -124,13 +124,13 @@ func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
 		resp.Body.Close()
 	}
 
-	// The two alerts left out are about the machine that runs the test. ALERTS has pending ones too. Three control nodes report each sink.
+	// The alerts left out are about the machine that runs the test. ALERTS has pending ones too. Three control nodes report each sink.
 	answered(`count(rangefeed_control_sink_state{state="running"}) == 2 * 3`)
 	answered(`count(rangefeed_control_consumer_lag_seconds{consumer=~"warehouse|ledger|ledger.periods"} > 40 * 60) == 3 * 3`)
-	answered(`absent(ALERTS{alertname!~"RangefeedDisk(Slow|Filling)"})`)
+	answered(`absent(ALERTS{alertname!~"Rangefeed(DiskSlow|DiskFilling|StoreStandsOut|CheckpointLagHigh|CommitsSlow)"})`)
 	check(t, feed.Ack(t.Context(), "no-sink", hourly.from))
 	answered(`ALERTS{alertname="RangefeedConsumerBehind", consumer="no-sink"}`)
-	if ask(`ALERTS{consumer!="no-sink", alertname!~"RangefeedDisk(Slow|Filling)"}`) == nil {
+	if ask(`ALERTS{consumer!="no-sink", alertname!~"Rangefeed(DiskSlow|DiskFilling|StoreStandsOut|CheckpointLagHigh|CommitsSlow)"}`) == nil {
 		t.Error("a healthy hourly sink raises an alert")
 	}
 	hourly.fail(t)

@@ -7,7 +7,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 )
 
-// makeWayIfOutheard runs on every node, and passes the oracle's place to a peer that hears more of the cluster.
+// makeWayIfOutheard runs on every node, and passes the oracle's place to a peer that hears more of the cluster, or is in a better zone.
 // If the control nodes stand in three racks, one broken link always leaves one that hears everything.
 func (s *server) makeWayIfOutheard(ctx context.Context) {
 	var core placement.Succession
@@ -16,10 +16,14 @@ func (s *server) makeWayIfOutheard(ctx context.Context) {
 		if outheard {
 			s.mover.PauseBalance() // It would give leaders back to the stores that a stand-in takes them from.
 		}
+		why := "another control node hears more stores or capture nodes"
+		if !outheard {
+			peer, why = s.peerInBetterZone(), "this node's zone is slow or has been evacuated"
+		}
 		// As etcd's leader this node would only claim the next epoch too.
 		if core.Due(time.Now(), peer != "") && s.quorum.CouldSucceed(ctx, peer) && s.quorum.MakeWay(ctx, peer) {
 			core.MadeWay(time.Now())
-			s.node.Log.Warn("another control node hears more stores or capture nodes, so this one gives up the oracle's place; see `rangefeed status` for the link", "peer", peer)
+			s.node.Log.Warn(why+", so this one gives up the oracle's place; see `rangefeed status`", "peer", peer)
 			s.oracle.Resign(peer)
 		}
 	})

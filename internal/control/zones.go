@@ -16,6 +16,25 @@ func errNoZone(name string) error {
 	return httpapi.NotFound("no node is in zone %q: `rangefeed status` lists the zones", name)
 }
 
+// peerInBetterZone returns a peer that could take the oracle's place, if this node has that, and its zone is to lead nothing.
+// Every commit waits for the oracle, so it would be of little use to move only the stores' leaders.
+func (s *server) peerInBetterZone() string {
+	if !s.oracle.Active() || s.node.Zone == "" {
+		return ""
+	}
+	stores, orders := s.live.Stores(s.roster.Local()), s.orders.Local()
+	if !placement.Shunned(s.node.Zone, stores, orders) {
+		return ""
+	}
+	for _, shown := range s.quorum.Shown() {
+		hearsAsMuch := placement.Hearing{Stores: shown.Stores, Captures: shown.Captures}.Compare(s.hearing()) >= 0
+		if hearsAsMuch && !shown.SlowDisk && !placement.Shunned(s.quorum.ZoneOf(shown.Address), stores, orders) {
+			return shown.Peer
+		}
+	}
+	return ""
+}
+
 // heardControls describes the control nodes that this one has heard, without asking them.
 func (s *server) heardControls() (controls []adminapi.Control) {
 	for _, address := range s.quorum.Addresses() {

@@ -58,6 +58,19 @@ func AwaitedZones(stores []Store, orders *pb.PlacementOrders) []string {
 	return slices.DeleteFunc(down, func(name string) bool { return slices.Contains(orders.GetWithoutZones(), name) })
 }
 
+// Shunned reports whether a zone has been evacuated, or most of its stores are being found slow.
+func Shunned(zone string, stores []Store, orders *pb.PlacementOrders) bool {
+	up, slow := 0, 0
+	for _, s := range stores {
+		if s.Up && s.Zone == zone {
+			if up++; !s.SlowSince.IsZero() {
+				slow++
+			}
+		}
+	}
+	return 2*slow > up && slow > 1 || slices.Contains(orders.GetEvacuatedZones(), zone)
+}
+
 // An outage is a time in which a zone was awaited.
 type outage struct {
 	spell

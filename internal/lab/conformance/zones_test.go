@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/fault"
 )
 
 // awaitDocumented also holds each status to the OpenAPI file.
@@ -164,5 +166,26 @@ func TestAnOperatorEvacuatesRestartsAndGivesUpAZone(t *testing.T) {
 	}
 	s.awaitDocumented("the zone has its replicas back, and no order stands", func(status *client.ClusterStatus) bool {
 		return anyZoneCanBeLost(status) && status.Repair == nil
+	})
+}
+
+// The test's own calls go past the proxies.
+func TestASlowZoneLosesItsLeadersAndTheOracleAndASlowLinkStandsOut(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Controls: 3, Stores: 7, Captures: 2, Zones: 3})
+	s.scatter(30)
+	zone := s.NodeAt(s.awaitDocumented("any zone can be lost", anyZoneCanBeLost).Oracle).Zone
+	heal := rig.StrikeZone(zone, fault.ZoneSlow)
+	s.awaitDocumented("the zone leads nothing, and status says why", func(status *client.ClusterStatus) bool {
+		oracle := s.NodeAt(status.Oracle)
+		return oracle != nil && oracle.Zone != zone && status.Leaderless == 0 && !slices.ContainsFunc(status.Stores, func(store client.StoreStatus) bool {
+			return store.Zone == zone && (store.Leaders > 0 || store.SlowBecause == "")
+		})
+	})
+	s.must(heal())
+
+	late := s.Stores[slices.IndexFunc(s.Stores, func(n *cluster.Node) bool { return n.Zone != zone })]
+	rig.Apply(fault.Rule{From: []string{late.Name}, To: namesOf(s.Nodes()), Delay: 80 * time.Millisecond})
+	s.awaitDocumented("the store behind a slow link stands out", func(status *client.ClusterStatus) bool {
+		return slices.ContainsFunc(status.Standouts(), func(out adminapi.Standout) bool { return out.Address == late.Addr() })
 	})
 }

@@ -77,6 +77,11 @@ func (h ZoneHarm) Strike(zone string, all []*cluster.Node, network *Network) (he
 	}
 }
 
+// StrikeZone does [ZoneHarm.Strike].
+func (r *Rig) StrikeZone(zone string, harm ZoneHarm) (heal func() error) {
+	return harm.Strike(zone, r.Nodes(), r.network)
+}
+
 // zoneLoss strikes a zone amid moves and merges, in each way in turn, until the checkpoint has gone on without it.
 // No other fault is in force, and control has said that the loss of any zone would be survived.
 func (t *turn) zoneLoss() error {
@@ -98,7 +103,7 @@ func (t *turn) zoneLoss() error {
 	defer await()
 	defer stop()
 	return t.own(slices.DeleteFunc(slices.Clone(t.victims), func(v *victim) bool { return v.Zone != zone }), func() error {
-		lost, heal := time.Now(), harm.Strike(zone, t.Nodes(), t.network)
+		lost, heal := time.Now(), t.StrikeZone(zone, harm)
 		if t.Clients.AwaitCheckpoint("the checkpoint goes on while zone " + zone + " is " + string(harm)) {
 			t.did("%s %s, and the checkpoint passed that after %.1fs", zone, harm, time.Since(lost).Seconds())
 		} else {
