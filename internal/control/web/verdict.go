@@ -32,7 +32,7 @@ func (r Reading) judge() verdict {
 	}
 	if all := r.Standouts(); len(all) > 0 && v.Tone == "good" {
 		v.Headline = fmt.Sprintf("The checkpoint is moving, but store %d is slower than the others.", all[0].Store)
-		warn("See below for how.")
+		warn("The card below says how.")
 	}
 	if sentence := r.warnOfZones(); sentence != "" {
 		warn(sentence)
