@@ -51,6 +51,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [oracle](oracle.md): timestamps that a quorum confirms, with no lease.
 - [the-oracles-tally](the-oracles-tally.md): how many commits the oracle can stamp, and why cache misses set that.
 - [placement](placement.md): copysets, and scattering 150,000 ranges.
+- [zones](zones.md): when zones count, when one is down, how far repair may fill a disk, and a planner that holds no lock.
+- [load-moves-replicas](load-moves-replicas.md): two heats for each store, and a rule that comes to rest.
 - [control-disks](control-disks.md): who may vote after a restart with an empty or old disk.
 - [broken-links](broken-links.md): why repair goes by every node's word, when the oracle makes way, and how the link is named.
 
