@@ -44,7 +44,7 @@ Absences and slowness both pass one whole zone, or rack, plus strays of up to a 
 
 A zone that is cut off but still reaches control gave a surprise on paper: its stores suspect all their peers, and are half of every other store's witnesses. Sound stores could so be called slow, and use up the limit. A store that hears none of its peers now has no say.
 
-The oracle leaves a zone that is slow or evacuated. Every commit waits for it, so moving only the leaders would keep the delay.
+The oracle leaves a zone that is slow or evacuated. Every commit waits for it, so moving only the leaders would keep the delay. Our first try asked the successor through a roll call, as for a broken link. No roll call ends in time over a round trip of 300 ms, so the oracle stayed, and the lag grew to 21 s. It now goes by the peer's own word, and the lag is back under 60 ms about 7 s after the fault (six stores, 500 commits a second).
 
 ### A pass of the planner
 

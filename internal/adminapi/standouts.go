@@ -66,7 +66,7 @@ func (s *Status) Standouts() (all []Standout) {
 			out.Signs, out.Worst = []string{"is slow, and is to lead nothing, because " + store.SlowBecause}, time.Hour
 		}
 		note(store.SyncSeconds, usualSync, leastSync, "its disk takes %s to sync, and the median store's at most "+max(usualSync, time.Millisecond).String())
-		note(store.EchoSeconds, usualEcho, leastEcho, "its network or CPU delays every answer to its peers by about %s")
+		note(store.EchoSeconds, usualEcho, leastEcho, "its network or CPU delays every answer to its peers by at least %s")
 		note(late[store.ID].BehindSeconds, 0, leastLateness, "it holds the checkpoint %s behind the median store, at the step "+late[store.ID].Step)
 		if len(out.Signs) > 0 {
 			all = append(all, out)

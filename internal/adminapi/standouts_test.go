@@ -13,7 +13,7 @@ func TestOnlyAStoreThatIsWorseThanTheOthersStandsOut(t *testing.T) {
 	}
 	s.Stores[0].SyncSeconds, s.Stores[1].EchoSeconds, s.Stores[2].SlowBecause, s.Stores[6].SyncSeconds = 0.08, 0.06, "its disk is slow", 9
 	want := "[{3  [is slow, and is to lead nothing, because its disk is slow] 1h0m0s} " +
-		"{2  [its network or CPU delays every answer to its peers by about 60ms it holds the checkpoint 90ms behind the median store, at the step quorum] 90ms} " +
+		"{2  [its network or CPU delays every answer to its peers by at least 60ms it holds the checkpoint 90ms behind the median store, at the step quorum] 90ms} " +
 		"{1  [its disk takes 80ms to sync, and the median store's at most 2ms] 80ms}]"
 	if got := fmt.Sprint(s.Standouts()); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)

@@ -21,7 +21,8 @@ func (s *server) makeWayIfOutheard(ctx context.Context) {
 			peer, why = s.peerInBetterZone(), "this node's zone is slow or has been evacuated"
 		}
 		// As etcd's leader this node would only claim the next epoch too.
-		if core.Due(time.Now(), peer != "") && s.quorum.CouldSucceed(ctx, peer) && s.quorum.MakeWay(ctx, peer) {
+		// No roll call ends in time from a slow zone, so there the peer's own word must do.
+		if core.Due(time.Now(), peer != "") && (!outheard || s.quorum.CouldSucceed(ctx, peer)) && s.quorum.MakeWay(ctx, peer) {
 			core.MadeWay(time.Now())
 			s.node.Log.Warn(why+", so this one gives up the oracle's place; see `rangefeed status`", "peer", peer)
 			s.oracle.Resign(peer)
