@@ -4,6 +4,7 @@ package integration
 
 import (
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -11,8 +12,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestRenamedFields(t *testing.T) {
@@ -32,6 +31,8 @@ func TestRenamedFields(t *testing.T) {
 	} {
 		run("TheAdviceLeadsToTheRightBill/"+name, name, func(t billingTrial) { adviceLeadsToTheRightBill(t, c.column, c.old, c.renamed, c.source) })
 	}
+	run("ANewKeyIsNotLeftOutOfAColumnWithNulls", "drafts", func(t billingTrial) { newKeyWithARenamedField(t, "amount: decimal(12,2)") })
+	run("ANewKeyIsNotLeftOutOfAnOptionalColumn", "optional", func(t billingTrial) { newKeyWithARenamedField(t, "amount: decimal(12,2) null") })
 	run("AColumnWithNullsKeepsEachKeysValue", "sparse", sparseColumnKeepsValues)
 	run("ATableThatBeganEmptyIsGuardedFromItsFirstRow", "fresh", func(t billingTrial) {
 		before := t.closeOne()
@@ -111,22 +112,32 @@ func sparseColumnKeepsValues(t billingTrial) {
 	t.sync(1, "does not fit column sparse_invoices.carrier")
 }
 
-func TestANewKeyWithARenamedFieldIsNotLeftOutOfTheBillOfAColumnWithNulls(test *testing.T) {
-	test.Parallel()
-	if knownbug.Expected(test, "A PostgreSQL bill can leave out a new key whose field was renamed", "the period has closed with a bill of 0") {
-		return
-	}
-	t := newLedger(test, startLab(test), startPostgres(test), "drafts")
-	t.write(1, invoiceOf("1"), 2, `{"carrier":"acme"}`)
+func newKeyWithARenamedField(t billingTrial, column string) {
+	t.declare("carrier: text", column)
+	t.write(1, invoiceOf("1"), 2, `{"carrier":"acme","net":5}`)
 	before := t.closeOne()
-	t.write(3, `{"carrier":"acme","total":300}`)
+	t.write(4, `{"carrier":"acme","net":6,"note":"a draft"}`) // Rows of both kinds have the first, and the second is no number.
+	t.write(5, `{"carrier":"acme","amount":20,"due":{"total":20}}`)
+	t.expectBilledSince(before, "20")
+	t.write(3, `{"carrier":"acme","net":1,"due":{"total":"300"}}`)
 	end := t.endPeriod()
-	s := t.start("--until", t.lab.now(t).String())
-	<-s.exited
+	t.sync(1, "the value has value.due.total, which no column reads, so a bill may lack it; if the field has been renamed")
 	if !t.lastClosed().Before(end) {
 		t.Fatalf("the period has closed with a bill of %s, and lacks the invoice of 300", t.billedSince(before))
 	}
-	s.expectExit(t, 1, "if the field has been renamed")
+	t.declare("carrier: text", column+" from value.amount or value.due.total")
+	t.expectBilledSince(before, "320")
+
+	t.write(6, `{"carrier":"acme","miles":7,"stops":[{"lat":1},{"lat":2}]}`)
+	t.sync(1, `"unused: [value.miles, value.stops.lat]"`)
+	t.declareUnused("[value.miles, value.stops]")
+	t.expectBilledSince(before, "320")
+}
+
+// declareUnused adds a list to the table of invoices, until the next declare.
+func (t billingTrial) declareUnused(list string) {
+	text, err := os.ReadFile(t.file)
+	must(t, err, os.WriteFile(t.file, []byte(strings.Replace(string(text), "    columns:", "    unused: "+list+"\n    columns:", 1)), 0o600))
 }
 
 func renamedIntoLetters(t billingTrial) {
@@ -155,6 +166,7 @@ func sourceThatChangesAClosedBill(t billingTrial) {
 	t.expectBilledSince(before, "120")
 
 	t.declare("carrier: text", "amount: decimal(13,3) null from value.amount or value.total")
+	t.declareUnused("[value.due]")
 	t.write(3, `{"carrier":"acme","due":3}`)
 	t.expectBilledSince(before, "120")
 	t.declare("carrier: text", "amount: decimal(13,3) null from value.amount or value.total or value.due")

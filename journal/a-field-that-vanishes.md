@@ -16,9 +16,24 @@ The audit covers values, and the values were right. A column's source could not 
 `null` after the type turns both of the ledger's rules off. It is no part of the stored definition, so it needs no migration and can be taken back.
 The rules cost nothing until a change has a null in such a column. Then they cost a look-up of its key, and one scan for a null on each connection.
 
-**What is left.** In a column that has nulls, a new key with the renamed field passes for one without it. Only `tables check` can see that, by a field that no column reads and that only the rows with nulls have.
-A sink could use the same sign, but it is a guess, and would stop billing at any new field of a draft.
-Refusing every null in such a column would only make its owner write `null`, after which the rename passes all the same. So this is a known issue, with a marked test.
+## A new key in a column that has nulls
+
+Those rules left one wrong bill: in a column that has nulls, or is declared `null`, a new key with the renamed field passed for one without it. We first took that for undecidable.
+It is not, since a renamed field is still in the value, as one that no column reads.
+
+| Option | Verdict |
+|---|---|
+| Refuse every null unless the column says `null` | Its owner writes `null`, and the rename then passes all the same |
+| Refuse a null beside any unread field, unless the file lists that as `unused` | Sound, but every running ledger with an optional column would stop at the upgrade, and so would each that adds a column before its writers send the field |
+| Learn the usual fields from the changes as they come | Writers that send both names for a while would teach the sink that the new one is harmless |
+| **Refuse it, unless the file lists the field or the table's rows show that it is unrelated** | Taken |
+
+The rows show that if some have the field beside a null and others beside a value. The sink itself can write no row of the first kind, so only a snapshot, the filling in of a column or an earlier release can be the witness.
+A field that comes later always needs the user's word, and the refusal prints the line to add. Only a field that the column's type could hold counts, and for a numeric column any number, since a rename often changes the unit.
+
+It costs a walk of each value that has a null, and once for each field and column a search of the table. The marks keep the answer. A draft's new field of the right type stops billing until the file lists it, which is the price of the rule.
+
+The rule goes by the data that was there when the sink met the column. If writers had already sent both names and then dropped the old one by that time, the tables file was wrong from the start, and the sink cannot tell.
 
 ## Two sources
 

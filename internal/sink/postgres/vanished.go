@@ -14,7 +14,7 @@ import (
 
 // A bill takes a null for nothing. So if writers rename a field or leave it out, an amendment is billed as a credit, and a new row
 // not at all. A ledger therefore refuses a change that makes a column null where its key had a value, or where every row has one,
-// unless the file says "null" for that column. See journal/a-field-that-vanishes.md.
+// unless the file says "null" for that column. Renamed.go has the rule for all other nulls. See journal/a-field-that-vanishes.md.
 
 // checkNulls comes before some entries are applied. It returns a *tables.MisfitError if any of them must be refused.
 func (w *writer) checkNulls(ctx context.Context, entries []entry) error {
@@ -29,6 +29,9 @@ func (w *writer) checkNulls(ctx context.Context, entries []entry) error {
 			if err := w.checkNullsIn(ctx, t, c, entries); err != nil {
 				return err
 			}
+		}
+		if err := w.checkRenamed(ctx, t, entries); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -147,6 +147,8 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 		switch {
 		case setting == "columns":
 			columns = value
+		case setting == "unused":
+			return t.setUnused(value)
 		case slices.Contains([]string{"omit", "keep", "mask", "where", "optional"}, setting):
 			return t.setWithholding(setting, value)
 		case value.Kind != yaml.ScalarNode || value.Tag == "!!null":
@@ -217,7 +219,7 @@ func (t *Table) set(setting, value string) (err error) {
 	case "value":
 		t.Value, err = parseFormat(value, JSON, Text, Bytes, Any)
 	default:
-		err = fmt.Errorf("%q is unknown; a table has pattern, prefix, prefix_base64, separator, key, value, columns, omit, keep, mask, where, optional, table, topic and index", setting)
+		err = fmt.Errorf("%q is unknown; a table has pattern, prefix, prefix_base64, separator, key, value, columns, unused, omit, keep, mask, where, optional, table, topic and index", setting)
 	}
 	return err
 }

@@ -55,10 +55,11 @@ type Table struct {
 	Columns []Column
 
 	pattern     pattern
-	patternText string       // As the file has it.
-	keyParts    int          // The highest KeyPart of any column.
-	fields      *field       // The paths of all columns that read the value, or nil.
-	slots       int          // One for each column, and then one for each source after a column's first.
+	patternText string // As the file has it.
+	keyParts    int    // The highest KeyPart of any column.
+	fields      *field // The paths of all columns that read the value, or nil.
+	slots       int    // One for each column, and then one for each source after a column's first.
+	unused      []FieldPath
 	withheld    *withholding // Or nil.
 	// withholdsStrays is set on the table to which Lookup gives the keys that match no pattern, if any of its family withholds something or once did.
 	withholdsStrays atomic.Bool
