@@ -37,7 +37,7 @@ partition has passed its end, and its changes match the stores' own audit.`,
 	f.BoolVar(&cfg.History, "history", false, "also keep every change, with its previous value, in TABLE_changes")
 	f.DurationVar(&cfg.Period, "period", time.Hour, "the length of closed periods, or 0 for none")
 	require(cmd, "url")
-	return sinkVerb(cmd, "table", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
+	return sinkVerb(cmd, "table", 10*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
 		if !cfg.History {
 			if err := refuseUnused(cmd, "without --history, since a correction then settles a letter by itself", "discard", "discard-until", "forget-discards", "discards-repeated", "discard-row"); err != nil {
 				return nil, err

@@ -237,6 +237,8 @@ type statements struct {
 	recordAndPut statement
 	// These take the chunk's keys out of the tally before it is applied, and put them in again after it.
 	untally, tally statement
+	// These need neither, but may run a table's triggers in another way than put and delete do.
+	tallyingPut, tallyingDelete statement
 }
 
 func (d *Destination) statementsFor(t *table, partition client.Partition) statements {
@@ -254,6 +256,7 @@ func (d *Destination) statementsFor(t *table, partition client.Partition) statem
 	s.recordAndPut = statement{recordAndPut(t, own), own}
 	s.load, s.restore = s.put, statement{d.restore(t, partition), rows}
 	s.untally, s.tally = tallying(t, -1), tallying(t, 1)
+	s.tallyingPut, s.tallyingDelete = tallyingPut(t), tallyingDelete(t, s.delete)
 	if d.balances() {
 		s.load.sql = d.summingSnapshot(t, partition, s.put.sql+" RETURNING "+names(t.stateColumns()))
 	}
@@ -326,7 +329,11 @@ func (w *writer) batch(chunk []entry) *pgconn.Batch {
 			continue
 		}
 		var tallied []*entry
-		if !w.d.balances() {
+		switch {
+		case w.d.balances():
+		case !w.d.cfg.History && !w.stored.Resending() && w.scrutiny != nil && w.scrutiny[position] == scrutiny{}:
+			s.put, s.load, s.delete = s.tallyingPut, s.tallyingPut, s.tallyingDelete
+		default:
 			tallied = v.first
 		}
 		s.untally.queue(&batch, tallied, nil)

@@ -48,6 +48,27 @@ func tallying(t *table, sign int) statement {
 		sign, tallyField, t.Position, input(keys), t.sharesSQL(t.typed), t.rows), keys}
 }
 
+// tallyingPut returns a put that gives its own share in the tally, and finds each row only once for both. See recordAndPut.
+func tallyingPut(t *table) statement {
+	rows, shared := t.rowColumns(), slices.Concat([]column{t.key, tsColumn}, t.values, t.typed)
+	of := func(alias string, columns []column) string {
+		return list(columns, func(c column) string { return alias + quote(c.name) })
+	}
+	return statement{fmt.Sprintf(`
+		WITH c AS (SELECT * FROM %[1]s LEFT JOIN LATERAL (SELECT %[2]s FROM %[3]s WHERE key = c.key LIMIT 1) r ("old tally", "old value", "old typed") ON true),
+		updated AS (UPDATE %[3]s r SET (%[4]s) = ROW(%[5]s) FROM c WHERE "old tally" IS NOT NULL AND r.key = ANY(ARRAY[c.key]) RETURNING %[6]s),
+		put AS (INSERT INTO %[3]s AS r (%[7]s) SELECT %[7]s FROM c WHERE "old tally" IS NULL RETURNING %[6]s)
+		SELECT coalesce(sum(tally), 0) AS %[8]s, %[9]d, coalesce(sum(of_value), 0), coalesce(sum(typed), 0) FROM (
+			SELECT %[2]s FROM (TABLE updated UNION ALL TABLE put) r UNION ALL SELECT -"old tally"::bigint, -"old value"::bigint, -"old typed"::bigint FROM c) shares`,
+		input(rows), t.sharesSQL(t.typed), t.rows, names(rows[1:]), of("c.", rows[1:]), of("r.", shared), names(rows), tallyField, t.Position), rows}
+}
+
+// tallyingDelete makes a delete give its own share in the tally.
+func tallyingDelete(t *table, plain statement) statement {
+	return statement{fmt.Sprintf(`WITH r AS (%s RETURNING %s) SELECT -coalesce(sum(tally), 0) AS %s, %d, -coalesce(sum(of_value), 0), -coalesce(sum(typed), 0) FROM r`,
+		plain.sql, t.sharesSQL(t.typed), tallyField, t.Position), plain.columns}
+}
+
 // moveTallies takes the results of a chunk that has been applied.
 func (w *writer) moveTallies(results []*pgconn.Result) error {
 	for _, r := range results {
