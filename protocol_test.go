@@ -34,6 +34,13 @@ var gated = map[string]string{
 	"Feed.SaveSinkRecords":          "capture/serve/sink_records.go",
 	"Control.ReportToGroup":         "capture/serve/groups.go",
 	"Hold.group":                    "control/groups.go",
+	"Control.SinkReceipts":          "capture/serve/sink_records.go",
+	"Feed.SinkReceipts":             "capture/serve/sink_records.go",
+	"SinkReport.activity":           "control/sink_records.go",
+	"Control.AttendSink":            "capture/serve/sink_records.go",
+	"Feed.AttendSink":               "capture/serve/sink_records.go",
+	"Control.ManageSinks":           "capture/serve/sink_records.go",
+	"Feed.ManageSinks":              "capture/serve/sink_records.go",
 	"Feed.SinkOrders":               "capture/serve/sink_records.go",
 
 	// All of these follow from the setting of the log of decisions.

@@ -14,12 +14,13 @@ import (
 // A SinkState is what a sink is doing.
 type SinkState string
 
-// The first four are the states of a living process, and the rest say how it ended.
+// The first five are the states of a living process, and the rest say how it ended.
 const (
 	SinkStarting SinkState = pb.SinkStarting // It has not yet reached its destination.
 	SinkLoading  SinkState = pb.SinkLoading  // It is copying the snapshot.
 	SinkRunning  SinkState = pb.SinkRunning
 	SinkRetrying SinkState = pb.SinkRetrying // The destination has failed, and may come back.
+	SinkPaused   SinkState = pb.SinkPaused   // It has left its destination on an admin's order.
 	SinkFailed   SinkState = pb.SinkFailed   // An error needs a person.
 	SinkStopped  SinkState = pb.SinkStopped  // It was told to stop, or another process took over.
 	SinkFinished SinkState = pb.SinkFinished // It has copied all that it was asked to.
@@ -84,6 +85,8 @@ type SinkReport struct {
 	// Place is a hash of where the destination is, or zero. If the hold of Name was for another place, this destination may
 	// be a copy. The cluster then keeps that hold as the consumer NAME.at-PLACE, until a sink acknowledges from there again.
 	Place uint32
+	// Activity says what it has long been waiting for, or else what it does in the background. The cluster keeps 96 characters of ASCII.
+	Activity string
 	// Load is set while a snapshot is being copied.
 	Load *SinkLoad
 	// LoadBegan is the timestamp of the rolling snapshot that the destination is amid, or zero. Nil leaves the last that was reported.
@@ -161,7 +164,7 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
 		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
 		Length: r.Length, GivenUp: r.GivenUp, Discards: r.Discards.encode(), Owned: (*uint64)(r.Owned),
-		Place: r.Place, LoadBegan: (*uint64)(r.LoadBegan),
+		Activity: r.Activity, Place: r.Place, LoadBegan: (*uint64)(r.LoadBegan),
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
 		consumer := &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()}

@@ -9,7 +9,7 @@ import (
 )
 
 // ErrNoSinkOrders is the answer of a cluster whose version is below 4.
-var ErrNoSinkOrders = errors.New("the cluster keeps a sink's discards only once all nodes are upgraded, and `rangefeed upgrade finalize` has been run")
+var ErrNoSinkOrders = errors.New("the cluster keeps a sink's record, with its discards and receipts, only once all nodes are upgraded, and `rangefeed upgrade finalize` has been run")
 
 // SinkRecordFull is the Code of the [*RefusedError] for orders that the cluster has no room for. It has then taken none of them.
 const SinkRecordFull = pb.SinkRecordFull

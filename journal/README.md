@@ -114,6 +114,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
 - [closing-a-period](closing-a-period.md): how a close avoided reading the whole table, and why it reads it again.
 - [closing-as-changes-arrive](closing-as-changes-arrive.md): lanes, seals and a pass in the background, and the verdicts that they share with a close that reads everything.
+- [receipts-for-closed-periods](receipts-for-closed-periods.md): what the cluster keeps of each close, and how it stays small.
+- [one-record-for-a-sink](one-record-for-a-sink.md): a sink's definition and pause in control, and what the record has yet to replace.
 - [withholding](withholding.md): where fields are omitted or masked and rows filtered, and how billing is still audited.
 - [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
 - [kafka-one-writer](kafka-one-writer.md): why each partition of a topic has one writer, and what becomes of the topics that had several.

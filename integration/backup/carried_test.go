@@ -26,7 +26,7 @@ type fact func(s *site) (check func(next *site, lossless bool))
 
 // factsByRecord has a row for each of control's records. Those without a fact describe only the cluster's own nodes.
 var factsByRecord = map[string][]fact{
-	"sinks": {aDiscard, aLogsLength}, "sink-records": {anOrder}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
+	"sinks": {aDiscard, aLogsLength}, "sink-records": {anOrder, aReceipt, aPause}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
 	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil,
 }
 
@@ -111,6 +111,33 @@ func anOrder(s *site) func(*site, bool) {
 				}
 				return strings.Contains(err.Error(), "has passed on its record")
 			})
+		}
+	}
+}
+
+func aReceipt(s *site) func(*site, bool) {
+	as, receipt := client.SinkReport{Name: "receipts", Destination: "receipts"}, client.SinkReceipt{Until: s.now(), Typed: 7}
+	s.report(as)
+	_, err := s.feed.SinkReceipts(s.t.Context(), as, 0, []client.SinkReceipt{receipt})
+	must(s.t, err)
+	return func(next *site, _ bool) {
+		if kept, err := next.feed.SinkReceipts(s.t.Context(), as, 0, nil); err != nil || len(kept.Recent) != 1 || kept.Recent[0].Typed != receipt.Typed {
+			s.t.Errorf("the new cluster has the receipts %v (%v), want %v", kept, err, receipt)
+		}
+	}
+}
+
+func aPause(s *site) func(*site, bool) {
+	as := client.SinkReport{Name: "paused"}
+	s.report(as)
+	_, err := s.feed.PauseSink(s.t.Context(), as.Name)
+	must(s.t, err)
+	return func(next *site, _ bool) {
+		if paused, err := next.feed.AttendSink(s.t.Context(), as, nil); err != nil || !paused {
+			s.t.Errorf("the new cluster does not keep the sink paused (%v)", err)
+		}
+		if kept, err := next.feed.ResumeSink(s.t.Context(), as.Name); err != nil || len(kept.Sinks) > 0 && kept.Sinks[0].Paused != 0 {
+			s.t.Errorf("the new cluster does not resume the sink: %v, %v", kept, err)
 		}
 	}
 }

@@ -38,6 +38,10 @@ type ledger struct {
 func (*ledger) Ack(context.Context, string, client.Timestamp) error { return nil }
 func (*ledger) ReportSink(context.Context, client.SinkReport) error { return nil }
 
+func (*ledger) SinkReceipts(context.Context, client.SinkReport, client.Timestamp, []client.SinkReceipt) (client.SinkReceipts, error) {
+	return client.SinkReceipts{}, client.ErrNoSinkOrders
+}
+
 func (*ledger) Consumer(context.Context, string) (client.Consumer, error) {
 	return client.Consumer{HoldLeft: time.Hour}, nil
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// These calls keep the sinks' orders. Package sinks has the rules.
+// These calls keep the sinks' orders and receipts. Package sinks has the rules.
 
 func (s *server) keepsSinkRecords() bool { return s.node.Version.Active() >= version.Fourth }
 
@@ -55,6 +55,41 @@ func (s service) SinkOrders(ctx context.Context, req *pb.SinkOrdersRequest) (*pb
 	}
 	r, err := s.sinkRecords.Get(ctx)
 	return sinks.Orders(r, req), unavailable(err)
+}
+
+// SinkReceipts takes none once the sinks have been passed on to another cluster. Their ledgers have copies, and give them to that one.
+func (s service) SinkReceipts(ctx context.Context, req *pb.SinkReceiptsRequest) (*pb.SinkReceiptsResponse, error) {
+	ctx, cancel, err := s.begin(ctx)
+	defer cancel()
+	if err != nil {
+		return nil, err
+	}
+	now, err := s.beginSinkRecords(ctx, req.Check())
+	if err != nil {
+		return nil, err
+	}
+	if len(req.Add) > 0 {
+		err = s.sinkRecords.Update(ctx, func(r *pb.SinkRecords) error {
+			if s.hasPassedOnSinks() {
+				return nil
+			} else if refusal := sinks.AddReceipts(r, s.sinks.Local(), req, now); refusal != nil {
+				return status.Error(codes.FailedPrecondition, refusal.Error())
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	r, err := s.sinkRecords.Get(ctx)
+	return sinks.Receipts(r, req), unavailable(err)
+}
+
+// leaveOutNewer takes off a report what the cluster's version does not keep.
+func (s *server) leaveOutNewer(report *pb.SinkReport) {
+	if !s.keepsSinkRecords() {
+		report.Activity = ""
+	}
 }
 
 func (s service) SaveSinkRecords(ctx context.Context, req *pb.SaveSinkRecordsRequest) (*pb.CarriedSinkRecords, error) {

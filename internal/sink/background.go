@@ -27,6 +27,7 @@ type background struct {
 
 // showCheck is told how far a Checker is.
 func (b *background) showCheck(progress string) {
+	b.reporter.noteCheck(progress)
 	if progress != "" && time.Since(b.logged) >= loadReportInterval {
 		b.log.Info(progress)
 		b.logged = time.Now()
@@ -54,6 +55,7 @@ func (b *background) follow(ctx context.Context, finished <-chan struct{}, task 
 			return err
 		}
 		switch err := task(ctx, p.Checkpoint); {
+		case errors.Is(err, errPaused):
 		case errors.As(err, new(*SkippedError)):
 			b.log.Error("going on with the rest", "error", err)
 			b.reporter.noteError(err)
@@ -85,6 +87,11 @@ func (a auditor) Audit(ctx context.Context, from, until client.Timestamp, keys c
 		return sum, err
 	}
 	return sum, a.checkHistory(ctx, *a.stored.Load())
+}
+
+// SinkReceipts adds receipts only while this instance is the latest owner.
+func (a auditor) SinkReceipts(ctx context.Context, _ client.SinkReport, after client.Timestamp, add []client.SinkReceipt) (client.SinkReceipts, error) {
+	return a.Feed.SinkReceipts(ctx, a.reporter.current(), after, add)
 }
 
 // Ack moves a Follower's consumer only while this instance is the latest owner.

@@ -24,6 +24,8 @@ func (r *runner) copy(ctx context.Context) error {
 		return err
 	}
 	superseded, last := r.reporter.isSuperseded(), r.stored.Load() // Before the destination is read.
+	r.reporter.noteWait(awaitsConnection)
+	defer r.reporter.noteWait("")
 	w, p, err := r.open(ctx)
 	if err != nil {
 		return err
@@ -54,6 +56,7 @@ func (r *runner) copy(ctx context.Context) error {
 	if err := r.numbers.release(ctx, w, p); err != nil {
 		return err
 	}
+	r.reporter.noteWait(awaitsPreparation)
 	if p, err = r.prepareTables(ctx, w, p); err != nil {
 		return err
 	}
@@ -284,6 +287,8 @@ func (r *runner) firstProgress(ctx context.Context) (Progress, error) {
 
 // commit stores p, with the dead letters as they are once the destination has judged all that was written.
 func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, error) {
+	r.reporter.noteWait(awaitsCommit)
+	defer r.reporter.noteWait("")
 	if err := w.Flush(ctx); err != nil {
 		return p, err
 	}

@@ -46,6 +46,7 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 	var changes []client.Change
 	reported, looked := time.Now(), time.Now()
 	for {
+		r.reporter.noteWait(awaitsFeed)
 		b, err := nextBefore(ctx, feed, cut.due(time.Now()))
 		ended := errors.Is(err, io.EOF)
 		if err != nil && !ended {
@@ -54,6 +55,10 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 		if r.reporter.isSuperseded() {
 			return p, errSuperseded
 		}
+		if r.attendant.paused.Load() {
+			return p, errPaused
+		}
+		r.reporter.noteWait(awaitsWrite)
 		if s.Snapshot {
 			b.Changes = nil
 		}

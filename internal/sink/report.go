@@ -18,6 +18,8 @@ const (
 	// minReportPause spaces the reports of a sink whose state keeps changing,
 	// since each is a durable write in control.
 	minReportPause = time.Second
+	// longWait is the least that a report mentions.
+	longWait = 3 * time.Second
 	// lastReportTimeout is how long an exit waits for a cluster that does not answer.
 	lastReportTimeout = 2 * time.Second
 )
@@ -37,6 +39,9 @@ type reporter struct {
 	// supersededIn is the destination for which the cluster has last said that it knows a later owner.
 	supersededIn string
 	rate         rate
+	// awaited is what the runner has been in a call to since awaitedSince. Check says how far a Checker is.
+	awaited, check string
+	awaitedSince   time.Time
 }
 
 func newReporter(feed Feed, cfg Config, needs Needs, process string) *reporter {
@@ -84,6 +89,27 @@ func (r *reporter) noteLoad(load *client.SinkLoad) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Load = load
+}
+
+// What a runner may wait for.
+const (
+	awaitsFeed        = "the feed"
+	awaitsConnection  = "the destination, to connect and check its tables"
+	awaitsWrite       = "the destination, to take changes"
+	awaitsCommit      = "the destination, to commit"
+	awaitsPreparation = "the destination, to bring its tables up to date"
+)
+
+func (r *reporter) noteWait(awaited string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.awaited, r.awaitedSince = awaited, time.Now()
+}
+
+func (r *reporter) noteCheck(progress string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.check = progress
 }
 
 func (r *reporter) noteLength(length uint64) {
@@ -274,6 +300,10 @@ func (r *reporter) next() client.SinkReport {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Sequence++
+	r.report.Activity = r.check
+	if waited := time.Since(r.awaitedSince); r.awaited != "" && waited >= longWait {
+		r.report.Activity = fmt.Sprintf("waiting %s for %s", waited.Round(time.Second), r.awaited)
+	}
 	r.report.ChangesPerSecond = r.rate.at(time.Now(), r.cfg.Interval)
 	return r.report
 }

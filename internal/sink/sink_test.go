@@ -49,6 +49,14 @@ func (*scriptedFeed) RecoveriesUnknown(context.Context) (*client.Timestamp, erro
 	return new(client.Timestamp), nil
 }
 
+func (*scriptedFeed) SinkReceipts(context.Context, client.SinkReport, client.Timestamp, []client.SinkReceipt) (client.SinkReceipts, error) {
+	return client.SinkReceipts{}, client.ErrNoSinkOrders
+}
+
+func (*scriptedFeed) AttendSink(context.Context, client.SinkReport, *client.SinkDefinition) (bool, error) {
+	return false, nil
+}
+
 func (*scriptedFeed) SinkOrders(context.Context, client.SinkOrdersRequest) (client.SinkOrders, error) {
 	return client.SinkOrders{}, nil
 }

@@ -25,6 +25,8 @@ type Feed interface {
 	Recovered(ctx context.Context) (client.Timestamp, error)
 	RecoveriesUnknown(ctx context.Context) (*client.Timestamp, error)
 	SinkOrders(ctx context.Context, r client.SinkOrdersRequest) (client.SinkOrders, error)
+	SinkReceipts(ctx context.Context, as client.SinkReport, after client.Timestamp, add []client.SinkReceipt) (client.SinkReceipts, error)
+	AttendSink(ctx context.Context, as client.SinkReport, definition *client.SinkDefinition) (paused bool, _ error)
 	ReportSink(ctx context.Context, r client.SinkReport) error
 }
 

@@ -37,6 +37,9 @@ const (
 	Control_DeleteHold_FullMethodName      = "/rangefeed.v1.Control/DeleteHold"
 	Control_ReportSink_FullMethodName      = "/rangefeed.v1.Control/ReportSink"
 	Control_SinkOrders_FullMethodName      = "/rangefeed.v1.Control/SinkOrders"
+	Control_SinkReceipts_FullMethodName    = "/rangefeed.v1.Control/SinkReceipts"
+	Control_AttendSink_FullMethodName      = "/rangefeed.v1.Control/AttendSink"
+	Control_ManageSinks_FullMethodName     = "/rangefeed.v1.Control/ManageSinks"
 	Control_SaveSinkRecords_FullMethodName = "/rangefeed.v1.Control/SaveSinkRecords"
 )
 
@@ -78,6 +81,9 @@ type ControlClient interface {
 	DeleteHold(ctx context.Context, in *DeleteHoldRequest, opts ...grpc.CallOption) (*DeleteHoldResponse, error)
 	ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error)
 	SinkOrders(ctx context.Context, in *SinkOrdersRequest, opts ...grpc.CallOption) (*SinkOrdersResponse, error)
+	SinkReceipts(ctx context.Context, in *SinkReceiptsRequest, opts ...grpc.CallOption) (*SinkReceiptsResponse, error)
+	AttendSink(ctx context.Context, in *AttendSinkRequest, opts ...grpc.CallOption) (*AttendSinkResponse, error)
+	ManageSinks(ctx context.Context, in *ManageSinksRequest, opts ...grpc.CallOption) (*ManageSinksResponse, error)
 	SaveSinkRecords(ctx context.Context, in *SaveSinkRecordsRequest, opts ...grpc.CallOption) (*CarriedSinkRecords, error)
 }
 
@@ -255,6 +261,36 @@ func (c *controlClient) SinkOrders(ctx context.Context, in *SinkOrdersRequest, o
 	return out, nil
 }
 
+func (c *controlClient) SinkReceipts(ctx context.Context, in *SinkReceiptsRequest, opts ...grpc.CallOption) (*SinkReceiptsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SinkReceiptsResponse)
+	err := c.cc.Invoke(ctx, Control_SinkReceipts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) AttendSink(ctx context.Context, in *AttendSinkRequest, opts ...grpc.CallOption) (*AttendSinkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AttendSinkResponse)
+	err := c.cc.Invoke(ctx, Control_AttendSink_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ManageSinks(ctx context.Context, in *ManageSinksRequest, opts ...grpc.CallOption) (*ManageSinksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ManageSinksResponse)
+	err := c.cc.Invoke(ctx, Control_ManageSinks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) SaveSinkRecords(ctx context.Context, in *SaveSinkRecordsRequest, opts ...grpc.CallOption) (*CarriedSinkRecords, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CarriedSinkRecords)
@@ -303,6 +339,9 @@ type ControlServer interface {
 	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
 	ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error)
 	SinkOrders(context.Context, *SinkOrdersRequest) (*SinkOrdersResponse, error)
+	SinkReceipts(context.Context, *SinkReceiptsRequest) (*SinkReceiptsResponse, error)
+	AttendSink(context.Context, *AttendSinkRequest) (*AttendSinkResponse, error)
+	ManageSinks(context.Context, *ManageSinksRequest) (*ManageSinksResponse, error)
 	SaveSinkRecords(context.Context, *SaveSinkRecordsRequest) (*CarriedSinkRecords, error)
 	mustEmbedUnimplementedControlServer()
 }
@@ -361,6 +400,15 @@ func (UnimplementedControlServer) ReportSink(context.Context, *SinkReport) (*Sin
 }
 func (UnimplementedControlServer) SinkOrders(context.Context, *SinkOrdersRequest) (*SinkOrdersResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method SinkOrders not implemented")
+}
+func (UnimplementedControlServer) SinkReceipts(context.Context, *SinkReceiptsRequest) (*SinkReceiptsResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method SinkReceipts not implemented")
+}
+func (UnimplementedControlServer) AttendSink(context.Context, *AttendSinkRequest) (*AttendSinkResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method AttendSink not implemented")
+}
+func (UnimplementedControlServer) ManageSinks(context.Context, *ManageSinksRequest) (*ManageSinksResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ManageSinks not implemented")
 }
 func (UnimplementedControlServer) SaveSinkRecords(context.Context, *SaveSinkRecordsRequest) (*CarriedSinkRecords, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method SaveSinkRecords not implemented")
@@ -652,6 +700,60 @@ func _Control_SinkOrders_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_SinkReceipts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SinkReceiptsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).SinkReceipts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_SinkReceipts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).SinkReceipts(ctx, req.(*SinkReceiptsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_AttendSink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AttendSinkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).AttendSink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_AttendSink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).AttendSink(ctx, req.(*AttendSinkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ManageSinks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ManageSinksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ManageSinks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ManageSinks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ManageSinks(ctx, req.(*ManageSinksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_SaveSinkRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SaveSinkRecordsRequest)
 	if err := dec(in); err != nil {
@@ -732,6 +834,18 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SinkOrders",
 			Handler:    _Control_SinkOrders_Handler,
+		},
+		{
+			MethodName: "SinkReceipts",
+			Handler:    _Control_SinkReceipts_Handler,
+		},
+		{
+			MethodName: "AttendSink",
+			Handler:    _Control_AttendSink_Handler,
+		},
+		{
+			MethodName: "ManageSinks",
+			Handler:    _Control_ManageSinks_Handler,
 		},
 		{
 			MethodName: "SaveSinkRecords",

@@ -2115,7 +2115,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x18FeedListConsumersRequest\"I\n" +
 	"\rFeedConsumers\x128\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1a.rangefeed.v1.FeedConsumerR\tconsumers\"\x1c\n" +
-	"\x1aFeedDeleteConsumerResponse2\xcc\a\n" +
+	"\x1aFeedDeleteConsumerResponse2\xc8\t\n" +
 	"\x04Feed\x12<\n" +
 	"\x04Read\x12\x19.rangefeed.v1.FeedRequest\x1a\x17.rangefeed.v1.FeedBatch0\x01\x12E\n" +
 	"\bDescribe\x12!.rangefeed.v1.FeedDescribeRequest\x1a\x16.rangefeed.v1.FeedNode\x12B\n" +
@@ -2131,7 +2131,11 @@ const file_feed_proto_rawDesc = "" +
 	"ReportSink\x12\x18.rangefeed.v1.SinkReport\x1a .rangefeed.v1.SinkReportResponse\x12O\n" +
 	"\n" +
 	"SinkOrders\x12\x1f.rangefeed.v1.SinkOrdersRequest\x1a .rangefeed.v1.SinkOrdersResponse\x12Y\n" +
-	"\x0fSaveSinkRecords\x12$.rangefeed.v1.SaveSinkRecordsRequest\x1a .rangefeed.v1.CarriedSinkRecordsB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\x0fSaveSinkRecords\x12$.rangefeed.v1.SaveSinkRecordsRequest\x1a .rangefeed.v1.CarriedSinkRecords\x12U\n" +
+	"\fSinkReceipts\x12!.rangefeed.v1.SinkReceiptsRequest\x1a\".rangefeed.v1.SinkReceiptsResponse\x12R\n" +
+	"\vManageSinks\x12 .rangefeed.v1.ManageSinksRequest\x1a!.rangefeed.v1.ManageSinksResponse\x12O\n" +
+	"\n" +
+	"AttendSink\x12\x1f.rangefeed.v1.AttendSinkRequest\x1a .rangefeed.v1.AttendSinkResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -2181,10 +2185,16 @@ var file_feed_proto_goTypes = []any{
 	(*SinkReport)(nil),                 // 31: rangefeed.v1.SinkReport
 	(*SinkOrdersRequest)(nil),          // 32: rangefeed.v1.SinkOrdersRequest
 	(*SaveSinkRecordsRequest)(nil),     // 33: rangefeed.v1.SaveSinkRecordsRequest
-	(*GroupAssignment)(nil),            // 34: rangefeed.v1.GroupAssignment
-	(*SinkReportResponse)(nil),         // 35: rangefeed.v1.SinkReportResponse
-	(*SinkOrdersResponse)(nil),         // 36: rangefeed.v1.SinkOrdersResponse
-	(*CarriedSinkRecords)(nil),         // 37: rangefeed.v1.CarriedSinkRecords
+	(*SinkReceiptsRequest)(nil),        // 34: rangefeed.v1.SinkReceiptsRequest
+	(*ManageSinksRequest)(nil),         // 35: rangefeed.v1.ManageSinksRequest
+	(*AttendSinkRequest)(nil),          // 36: rangefeed.v1.AttendSinkRequest
+	(*GroupAssignment)(nil),            // 37: rangefeed.v1.GroupAssignment
+	(*SinkReportResponse)(nil),         // 38: rangefeed.v1.SinkReportResponse
+	(*SinkOrdersResponse)(nil),         // 39: rangefeed.v1.SinkOrdersResponse
+	(*CarriedSinkRecords)(nil),         // 40: rangefeed.v1.CarriedSinkRecords
+	(*SinkReceiptsResponse)(nil),       // 41: rangefeed.v1.SinkReceiptsResponse
+	(*ManageSinksResponse)(nil),        // 42: rangefeed.v1.ManageSinksResponse
+	(*AttendSinkResponse)(nil),         // 43: rangefeed.v1.AttendSinkResponse
 }
 var file_feed_proto_depIdxs = []int32{
 	25, // 0: rangefeed.v1.FeedIDs.lengths:type_name -> rangefeed.v1.SinkLengths
@@ -2221,21 +2231,27 @@ var file_feed_proto_depIdxs = []int32{
 	31, // 31: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
 	32, // 32: rangefeed.v1.Feed.SinkOrders:input_type -> rangefeed.v1.SinkOrdersRequest
 	33, // 33: rangefeed.v1.Feed.SaveSinkRecords:input_type -> rangefeed.v1.SaveSinkRecordsRequest
-	4,  // 34: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	13, // 35: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	15, // 36: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	7,  // 37: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	0,  // 38: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
-	21, // 39: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	23, // 40: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	21, // 41: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	24, // 42: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	34, // 43: rangefeed.v1.Feed.ReportToGroup:output_type -> rangefeed.v1.GroupAssignment
-	35, // 44: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	36, // 45: rangefeed.v1.Feed.SinkOrders:output_type -> rangefeed.v1.SinkOrdersResponse
-	37, // 46: rangefeed.v1.Feed.SaveSinkRecords:output_type -> rangefeed.v1.CarriedSinkRecords
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
+	34, // 34: rangefeed.v1.Feed.SinkReceipts:input_type -> rangefeed.v1.SinkReceiptsRequest
+	35, // 35: rangefeed.v1.Feed.ManageSinks:input_type -> rangefeed.v1.ManageSinksRequest
+	36, // 36: rangefeed.v1.Feed.AttendSink:input_type -> rangefeed.v1.AttendSinkRequest
+	4,  // 37: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	13, // 38: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	15, // 39: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	7,  // 40: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	0,  // 41: rangefeed.v1.Feed.ReadIDs:output_type -> rangefeed.v1.FeedIDs
+	21, // 42: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	23, // 43: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	21, // 44: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	24, // 45: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	37, // 46: rangefeed.v1.Feed.ReportToGroup:output_type -> rangefeed.v1.GroupAssignment
+	38, // 47: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	39, // 48: rangefeed.v1.Feed.SinkOrders:output_type -> rangefeed.v1.SinkOrdersResponse
+	40, // 49: rangefeed.v1.Feed.SaveSinkRecords:output_type -> rangefeed.v1.CarriedSinkRecords
+	41, // 50: rangefeed.v1.Feed.SinkReceipts:output_type -> rangefeed.v1.SinkReceiptsResponse
+	42, // 51: rangefeed.v1.Feed.ManageSinks:output_type -> rangefeed.v1.ManageSinksResponse
+	43, // 52: rangefeed.v1.Feed.AttendSink:output_type -> rangefeed.v1.AttendSinkResponse
+	37, // [37:53] is the sub-list for method output_type
+	21, // [21:37] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name

@@ -34,6 +34,9 @@ const (
 	Feed_ReportSink_FullMethodName      = "/rangefeed.v1.Feed/ReportSink"
 	Feed_SinkOrders_FullMethodName      = "/rangefeed.v1.Feed/SinkOrders"
 	Feed_SaveSinkRecords_FullMethodName = "/rangefeed.v1.Feed/SaveSinkRecords"
+	Feed_SinkReceipts_FullMethodName    = "/rangefeed.v1.Feed/SinkReceipts"
+	Feed_ManageSinks_FullMethodName     = "/rangefeed.v1.Feed/ManageSinks"
+	Feed_AttendSink_FullMethodName      = "/rangefeed.v1.Feed/AttendSink"
 )
 
 // FeedClient is the client API for Feed service.
@@ -68,6 +71,12 @@ type FeedClient interface {
 	SinkOrders(ctx context.Context, in *SinkOrdersRequest, opts ...grpc.CallOption) (*SinkOrdersResponse, error)
 	// SaveSinkRecords gives that of all sinks to a backup's log. The caller needs all keys.
 	SaveSinkRecords(ctx context.Context, in *SaveSinkRecordsRequest, opts ...grpc.CallOption) (*CarriedSinkRecords, error)
+	// SinkReceipts reads and adds to the receipts of a sink's closed periods. It too needs cluster version 4.
+	SinkReceipts(ctx context.Context, in *SinkReceiptsRequest, opts ...grpc.CallOption) (*SinkReceiptsResponse, error)
+	// ManageSinks lists, pauses and resumes sinks, for an admin. It too needs cluster version 4.
+	ManageSinks(ctx context.Context, in *ManageSinksRequest, opts ...grpc.CallOption) (*ManageSinksResponse, error)
+	// AttendSink tells a sink whether to pause, and keeps its definition. It too needs cluster version 4.
+	AttendSink(ctx context.Context, in *AttendSinkRequest, opts ...grpc.CallOption) (*AttendSinkResponse, error)
 }
 
 type feedClient struct {
@@ -226,6 +235,36 @@ func (c *feedClient) SaveSinkRecords(ctx context.Context, in *SaveSinkRecordsReq
 	return out, nil
 }
 
+func (c *feedClient) SinkReceipts(ctx context.Context, in *SinkReceiptsRequest, opts ...grpc.CallOption) (*SinkReceiptsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SinkReceiptsResponse)
+	err := c.cc.Invoke(ctx, Feed_SinkReceipts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *feedClient) ManageSinks(ctx context.Context, in *ManageSinksRequest, opts ...grpc.CallOption) (*ManageSinksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ManageSinksResponse)
+	err := c.cc.Invoke(ctx, Feed_ManageSinks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *feedClient) AttendSink(ctx context.Context, in *AttendSinkRequest, opts ...grpc.CallOption) (*AttendSinkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AttendSinkResponse)
+	err := c.cc.Invoke(ctx, Feed_AttendSink_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeedServer is the server API for Feed service.
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
@@ -258,6 +297,12 @@ type FeedServer interface {
 	SinkOrders(context.Context, *SinkOrdersRequest) (*SinkOrdersResponse, error)
 	// SaveSinkRecords gives that of all sinks to a backup's log. The caller needs all keys.
 	SaveSinkRecords(context.Context, *SaveSinkRecordsRequest) (*CarriedSinkRecords, error)
+	// SinkReceipts reads and adds to the receipts of a sink's closed periods. It too needs cluster version 4.
+	SinkReceipts(context.Context, *SinkReceiptsRequest) (*SinkReceiptsResponse, error)
+	// ManageSinks lists, pauses and resumes sinks, for an admin. It too needs cluster version 4.
+	ManageSinks(context.Context, *ManageSinksRequest) (*ManageSinksResponse, error)
+	// AttendSink tells a sink whether to pause, and keeps its definition. It too needs cluster version 4.
+	AttendSink(context.Context, *AttendSinkRequest) (*AttendSinkResponse, error)
 	mustEmbedUnimplementedFeedServer()
 }
 
@@ -306,6 +351,15 @@ func (UnimplementedFeedServer) SinkOrders(context.Context, *SinkOrdersRequest) (
 }
 func (UnimplementedFeedServer) SaveSinkRecords(context.Context, *SaveSinkRecordsRequest) (*CarriedSinkRecords, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method SaveSinkRecords not implemented")
+}
+func (UnimplementedFeedServer) SinkReceipts(context.Context, *SinkReceiptsRequest) (*SinkReceiptsResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method SinkReceipts not implemented")
+}
+func (UnimplementedFeedServer) ManageSinks(context.Context, *ManageSinksRequest) (*ManageSinksResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ManageSinks not implemented")
+}
+func (UnimplementedFeedServer) AttendSink(context.Context, *AttendSinkRequest) (*AttendSinkResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method AttendSink not implemented")
 }
 func (UnimplementedFeedServer) mustEmbedUnimplementedFeedServer() {}
 func (UnimplementedFeedServer) testEmbeddedByValue()              {}
@@ -548,6 +602,60 @@ func _Feed_SaveSinkRecords_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_SinkReceipts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SinkReceiptsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).SinkReceipts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_SinkReceipts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).SinkReceipts(ctx, req.(*SinkReceiptsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Feed_ManageSinks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ManageSinksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).ManageSinks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_ManageSinks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).ManageSinks(ctx, req.(*ManageSinksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Feed_AttendSink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AttendSinkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).AttendSink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_AttendSink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).AttendSink(ctx, req.(*AttendSinkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Feed_ServiceDesc is the grpc.ServiceDesc for Feed service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -598,6 +706,18 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SaveSinkRecords",
 			Handler:    _Feed_SaveSinkRecords_Handler,
+		},
+		{
+			MethodName: "SinkReceipts",
+			Handler:    _Feed_SinkReceipts_Handler,
+		},
+		{
+			MethodName: "ManageSinks",
+			Handler:    _Feed_ManageSinks_Handler,
+		},
+		{
+			MethodName: "AttendSink",
+			Handler:    _Feed_AttendSink_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -16,6 +16,7 @@ const (
 	SinkLoading  = "loading"
 	SinkRunning  = "running"
 	SinkRetrying = "retrying"
+	SinkPaused   = "paused" // Only from cluster version 4 on.
 	SinkFailed   = "failed"
 	SinkStopped  = "stopped"
 	SinkFinished = "finished"
@@ -50,7 +51,7 @@ const (
 
 // Alive reports whether the process meant to send more reports.
 func (r *SinkReport) Alive() bool {
-	return slices.Contains([]string{SinkStarting, SinkLoading, SinkRunning, SinkRetrying}, r.GetState())
+	return slices.Contains([]string{SinkStarting, SinkLoading, SinkRunning, SinkRetrying, SinkPaused}, r.GetState())
 }
 
 // HasProgress reports whether the sink has found progress in its destination, or stored some.

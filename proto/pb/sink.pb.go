@@ -23,6 +23,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ManageSinksRequest_Order int32
+
+const (
+	// Only read.
+	ManageSinksRequest_ORDER_UNSPECIFIED ManageSinksRequest_Order = 0
+	ManageSinksRequest_ORDER_PAUSE       ManageSinksRequest_Order = 1
+	ManageSinksRequest_ORDER_RESUME      ManageSinksRequest_Order = 2
+	// Drop the pause and the definition.
+	ManageSinksRequest_ORDER_FORGET ManageSinksRequest_Order = 3
+)
+
+// Enum value maps for ManageSinksRequest_Order.
+var (
+	ManageSinksRequest_Order_name = map[int32]string{
+		0: "ORDER_UNSPECIFIED",
+		1: "ORDER_PAUSE",
+		2: "ORDER_RESUME",
+		3: "ORDER_FORGET",
+	}
+	ManageSinksRequest_Order_value = map[string]int32{
+		"ORDER_UNSPECIFIED": 0,
+		"ORDER_PAUSE":       1,
+		"ORDER_RESUME":      2,
+		"ORDER_FORGET":      3,
+	}
+)
+
+func (x ManageSinksRequest_Order) Enum() *ManageSinksRequest_Order {
+	p := new(ManageSinksRequest_Order)
+	*p = x
+	return p
+}
+
+func (x ManageSinksRequest_Order) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ManageSinksRequest_Order) Descriptor() protoreflect.EnumDescriptor {
+	return file_sink_proto_enumTypes[0].Descriptor()
+}
+
+func (ManageSinksRequest_Order) Type() protoreflect.EnumType {
+	return &file_sink_proto_enumTypes[0]
+}
+
+func (x ManageSinksRequest_Order) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ManageSinksRequest_Order.Descriptor instead.
+func (ManageSinksRequest_Order) EnumDescriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{20, 0}
+}
+
 // A SinkReport is one sink process's state. A running sink sends one every few
 // seconds, and a last one as it exits. No answer of the feed depends on it.
 type SinkReport struct {
@@ -35,7 +89,7 @@ type SinkReport struct {
 	// Random for each process, whose reports are numbered in the order sent.
 	Process  string `protobuf:"bytes,4,opt,name=process,proto3" json:"process,omitempty"`
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// "starting", "loading", "running" or "retrying" while the process lives.
+	// "starting", "loading", "running", "retrying" or "paused" while the process lives.
 	// Its last report says "failed", "stopped" or "finished".
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// The consumers as which it acknowledges.
@@ -90,8 +144,10 @@ type SinkReport struct {
 	Commit *SinkCommit `protobuf:"bytes,152,opt,name=commit,proto3" json:"commit,omitempty"`
 	// How many versions the destination had given up, and which. Only a sink from before cluster version 4 reports these. A later one
 	// asks about the discards that no SinkPart has: a question with fewer, and no discarded, is refused with the code "discards_lost".
-	GivenUp       *uint64       `protobuf:"varint,153,opt,name=given_up,json=givenUp,proto3,oneof" json:"given_up,omitempty"`
-	Discards      *SinkDiscards `protobuf:"bytes,154,opt,name=discards,proto3" json:"discards,omitempty"`
+	GivenUp  *uint64       `protobuf:"varint,153,opt,name=given_up,json=givenUp,proto3,oneof" json:"given_up,omitempty"`
+	Discards *SinkDiscards `protobuf:"bytes,154,opt,name=discards,proto3" json:"discards,omitempty"`
+	// What it has long been waiting for, or else a job that it does in the background, in words. Control keeps it from cluster version 4 on.
+	Activity      string `protobuf:"bytes,210,opt,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +376,13 @@ func (x *SinkReport) GetDiscards() *SinkDiscards {
 		return x.Discards
 	}
 	return nil
+}
+
+func (x *SinkReport) GetActivity() string {
+	if x != nil {
+		return x.Activity
+	}
+	return ""
 }
 
 // SinkDiscards stand for the versions that a destination had given up by some time. A question with an earlier time and
@@ -854,7 +917,9 @@ type SinkRecords struct {
 	// Rises with each change of sinks.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The backup logs that save this record. No other cluster takes them over.
-	Logs          []*SinkRecordLog `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
+	Logs []*SinkRecordLog `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
+	// Oldest first.
+	Ledgers       []*SinkLedger `protobuf:"bytes,4,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +975,348 @@ func (x *SinkRecords) GetLogs() []*SinkRecordLog {
 	return nil
 }
 
+func (x *SinkRecords) GetLedgers() []*SinkLedger {
+	if x != nil {
+		return x.Ledgers
+	}
+	return nil
+}
+
+// A SinkLedger has the receipts of one sink's closed periods, oldest first. It outlasts a deletion of the name.
+type SinkLedger struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Blocks        []*SinkReceiptBlock    `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Recent        []*SinkReceipt         `protobuf:"bytes,3,rep,name=recent,proto3" json:"recent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkLedger) Reset() {
+	*x = SinkLedger{}
+	mi := &file_sink_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkLedger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkLedger) ProtoMessage() {}
+
+func (x *SinkLedger) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkLedger.ProtoReflect.Descriptor instead.
+func (*SinkLedger) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SinkLedger) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SinkLedger) GetBlocks() []*SinkReceiptBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *SinkLedger) GetRecent() []*SinkReceipt {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+// A SinkReceipt stands for what a ledger had when it closed a period. Control does not read the digests.
+type SinkReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The period's last timestamp.
+	Until   uint64 `protobuf:"fixed64,1,opt,name=until,proto3" json:"until,omitempty"`
+	Digest  []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Columns uint64 `protobuf:"fixed64,3,opt,name=columns,proto3" json:"columns,omitempty"`
+	Typed   uint64 `protobuf:"fixed64,4,opt,name=typed,proto3" json:"typed,omitempty"`
+	// When control took it.
+	Kept          uint64 `protobuf:"fixed64,5,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkReceipt) Reset() {
+	*x = SinkReceipt{}
+	mi := &file_sink_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkReceipt) ProtoMessage() {}
+
+func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
+func (*SinkReceipt) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SinkReceipt) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *SinkReceipt) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SinkReceipt) GetColumns() uint64 {
+	if x != nil {
+		return x.Columns
+	}
+	return 0
+}
+
+func (x *SinkReceipt) GetTyped() uint64 {
+	if x != nil {
+		return x.Typed
+	}
+	return 0
+}
+
+func (x *SinkReceipt) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+// A SinkReceiptBlock stands for the receipts from one until to another.
+type SinkReceiptBlock struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	First  uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last   uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	Digest []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// When control took the last.
+	Kept          uint64 `protobuf:"fixed64,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkReceiptBlock) Reset() {
+	*x = SinkReceiptBlock{}
+	mi := &file_sink_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkReceiptBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkReceiptBlock) ProtoMessage() {}
+
+func (x *SinkReceiptBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkReceiptBlock.ProtoReflect.Descriptor instead.
+func (*SinkReceiptBlock) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SinkReceiptBlock) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SinkReceiptBlock) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *SinkReceiptBlock) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SinkReceiptBlock) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+// A SinkReceiptsRequest reads a SinkLedger, and may first add to it.
+type SinkReceiptsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its name matters, unless it adds. An earlier owner than the latest then gets the code "superseded".
+	Run *SinkRun `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The response leaves out what ends at or before this.
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Only those that are later than all others are kept.
+	Add           []*SinkReceipt `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkReceiptsRequest) Reset() {
+	*x = SinkReceiptsRequest{}
+	mi := &file_sink_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkReceiptsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkReceiptsRequest) ProtoMessage() {}
+
+func (x *SinkReceiptsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkReceiptsRequest.ProtoReflect.Descriptor instead.
+func (*SinkReceiptsRequest) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SinkReceiptsRequest) GetRun() *SinkRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *SinkReceiptsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *SinkReceiptsRequest) GetAdd() []*SinkReceipt {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+type SinkReceiptsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The until of the last receipt, or 0.
+	Latest        uint64              `protobuf:"varint,1,opt,name=latest,proto3" json:"latest,omitempty"`
+	Blocks        []*SinkReceiptBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Recent        []*SinkReceipt      `protobuf:"bytes,3,rep,name=recent,proto3" json:"recent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkReceiptsResponse) Reset() {
+	*x = SinkReceiptsResponse{}
+	mi := &file_sink_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkReceiptsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkReceiptsResponse) ProtoMessage() {}
+
+func (x *SinkReceiptsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkReceiptsResponse.ProtoReflect.Descriptor instead.
+func (*SinkReceiptsResponse) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SinkReceiptsResponse) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *SinkReceiptsResponse) GetBlocks() []*SinkReceiptBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *SinkReceiptsResponse) GetRecent() []*SinkReceipt {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
 // A SinkRecord is that of one sink, with all its partitions. It outlasts a deletion of the name, since the destination's backups do.
 type SinkRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -917,14 +1324,20 @@ type SinkRecord struct {
 	// The number of its last order.
 	Numbered uint64 `protobuf:"varint,2,opt,name=numbered,proto3" json:"numbered,omitempty"`
 	// Oldest first.
-	Parts         []*SinkPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*SinkPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// When an admin paused it, or 0.
+	Paused uint64 `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`
+	// What its latest owner runs with, how many definitions it has had, and when it got this one.
+	Definition    *SinkDefinition `protobuf:"bytes,5,opt,name=definition,proto3" json:"definition,omitempty"`
+	Revision      uint64          `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Defined       uint64          `protobuf:"varint,7,opt,name=defined,proto3" json:"defined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SinkRecord) Reset() {
 	*x = SinkRecord{}
-	mi := &file_sink_proto_msgTypes[11]
+	mi := &file_sink_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1349,7 @@ func (x *SinkRecord) String() string {
 func (*SinkRecord) ProtoMessage() {}
 
 func (x *SinkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[11]
+	mi := &file_sink_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1362,7 @@ func (x *SinkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRecord.ProtoReflect.Descriptor instead.
 func (*SinkRecord) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{11}
+	return file_sink_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SinkRecord) GetName() string {
@@ -969,6 +1382,295 @@ func (x *SinkRecord) GetNumbered() uint64 {
 func (x *SinkRecord) GetParts() []*SinkPart {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *SinkRecord) GetPaused() uint64 {
+	if x != nil {
+		return x.Paused
+	}
+	return 0
+}
+
+func (x *SinkRecord) GetDefinition() *SinkDefinition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *SinkRecord) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SinkRecord) GetDefined() uint64 {
+	if x != nil {
+		return x.Defined
+	}
+	return 0
+}
+
+// A SinkDefinition is for people to read. It has no password or key.
+type SinkDefinition struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings string                 `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The keys, rules and place of each table.
+	Tables map[string]string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By TABLE.COLUMN.
+	Columns       map[string]string `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkDefinition) Reset() {
+	*x = SinkDefinition{}
+	mi := &file_sink_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkDefinition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkDefinition) ProtoMessage() {}
+
+func (x *SinkDefinition) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkDefinition.ProtoReflect.Descriptor instead.
+func (*SinkDefinition) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SinkDefinition) GetSettings() string {
+	if x != nil {
+		return x.Settings
+	}
+	return ""
+}
+
+func (x *SinkDefinition) GetTables() map[string]string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *SinkDefinition) GetColumns() map[string]string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+// Each process of a sink sends an AttendSinkRequest as it starts, and then every few seconds.
+type AttendSinkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   *SinkRun               `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Kept if the run is the latest owner's.
+	Definition    *SinkDefinition `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttendSinkRequest) Reset() {
+	*x = AttendSinkRequest{}
+	mi := &file_sink_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttendSinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttendSinkRequest) ProtoMessage() {}
+
+func (x *AttendSinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttendSinkRequest.ProtoReflect.Descriptor instead.
+func (*AttendSinkRequest) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AttendSinkRequest) GetRun() *SinkRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *AttendSinkRequest) GetDefinition() *SinkDefinition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+type AttendSinkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SinkRecord.
+	Paused        uint64 `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttendSinkResponse) Reset() {
+	*x = AttendSinkResponse{}
+	mi := &file_sink_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttendSinkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttendSinkResponse) ProtoMessage() {}
+
+func (x *AttendSinkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttendSinkResponse.ProtoReflect.Descriptor instead.
+func (*AttendSinkResponse) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AttendSinkResponse) GetPaused() uint64 {
+	if x != nil {
+		return x.Paused
+	}
+	return 0
+}
+
+// A ManageSinksRequest is an admin's.
+type ManageSinksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of a sink, without a partition. Empty reads all.
+	Name          string                   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Order         ManageSinksRequest_Order `protobuf:"varint,2,opt,name=order,proto3,enum=rangefeed.v1.ManageSinksRequest_Order" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManageSinksRequest) Reset() {
+	*x = ManageSinksRequest{}
+	mi := &file_sink_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManageSinksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManageSinksRequest) ProtoMessage() {}
+
+func (x *ManageSinksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManageSinksRequest.ProtoReflect.Descriptor instead.
+func (*ManageSinksRequest) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ManageSinksRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ManageSinksRequest) GetOrder() ManageSinksRequest_Order {
+	if x != nil {
+		return x.Order
+	}
+	return ManageSinksRequest_ORDER_UNSPECIFIED
+}
+
+type ManageSinksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sinks once the order has been carried out, as `rangefeed sink list --json` prints them.
+	Json          []byte `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManageSinksResponse) Reset() {
+	*x = ManageSinksResponse{}
+	mi := &file_sink_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManageSinksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManageSinksResponse) ProtoMessage() {}
+
+func (x *ManageSinksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManageSinksResponse.ProtoReflect.Descriptor instead.
+func (*ManageSinksResponse) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ManageSinksResponse) GetJson() []byte {
+	if x != nil {
+		return x.Json
 	}
 	return nil
 }
@@ -994,7 +1696,7 @@ type SinkPart struct {
 
 func (x *SinkPart) Reset() {
 	*x = SinkPart{}
-	mi := &file_sink_proto_msgTypes[12]
+	mi := &file_sink_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1708,7 @@ func (x *SinkPart) String() string {
 func (*SinkPart) ProtoMessage() {}
 
 func (x *SinkPart) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[12]
+	mi := &file_sink_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1721,7 @@ func (x *SinkPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkPart.ProtoReflect.Descriptor instead.
 func (*SinkPart) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{12}
+	return file_sink_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SinkPart) GetConsumer() string {
@@ -1087,7 +1789,7 @@ type SinkOrder struct {
 
 func (x *SinkOrder) Reset() {
 	*x = SinkOrder{}
-	mi := &file_sink_proto_msgTypes[13]
+	mi := &file_sink_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1801,7 @@ func (x *SinkOrder) String() string {
 func (*SinkOrder) ProtoMessage() {}
 
 func (x *SinkOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[13]
+	mi := &file_sink_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1814,7 @@ func (x *SinkOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrder.ProtoReflect.Descriptor instead.
 func (*SinkOrder) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{13}
+	return file_sink_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SinkOrder) GetNumber() uint64 {
@@ -1168,7 +1870,7 @@ type SinkDiscard struct {
 
 func (x *SinkDiscard) Reset() {
 	*x = SinkDiscard{}
-	mi := &file_sink_proto_msgTypes[14]
+	mi := &file_sink_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1882,7 @@ func (x *SinkDiscard) String() string {
 func (*SinkDiscard) ProtoMessage() {}
 
 func (x *SinkDiscard) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[14]
+	mi := &file_sink_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1895,7 @@ func (x *SinkDiscard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkDiscard.ProtoReflect.Descriptor instead.
 func (*SinkDiscard) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{14}
+	return file_sink_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SinkDiscard) GetKey() []byte {
@@ -1229,7 +1931,7 @@ type SinkRecordLog struct {
 
 func (x *SinkRecordLog) Reset() {
 	*x = SinkRecordLog{}
-	mi := &file_sink_proto_msgTypes[15]
+	mi := &file_sink_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1943,7 @@ func (x *SinkRecordLog) String() string {
 func (*SinkRecordLog) ProtoMessage() {}
 
 func (x *SinkRecordLog) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[15]
+	mi := &file_sink_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1956,7 @@ func (x *SinkRecordLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRecordLog.ProtoReflect.Descriptor instead.
 func (*SinkRecordLog) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{15}
+	return file_sink_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SinkRecordLog) GetName() string {
@@ -1292,7 +1994,7 @@ type SinkOrdersRequest struct {
 
 func (x *SinkOrdersRequest) Reset() {
 	*x = SinkOrdersRequest{}
-	mi := &file_sink_proto_msgTypes[16]
+	mi := &file_sink_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +2006,7 @@ func (x *SinkOrdersRequest) String() string {
 func (*SinkOrdersRequest) ProtoMessage() {}
 
 func (x *SinkOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[16]
+	mi := &file_sink_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +2019,7 @@ func (x *SinkOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrdersRequest.ProtoReflect.Descriptor instead.
 func (*SinkOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{16}
+	return file_sink_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SinkOrdersRequest) GetRun() *SinkRun {
@@ -1374,7 +2076,7 @@ type SinkOrdersResponse struct {
 
 func (x *SinkOrdersResponse) Reset() {
 	*x = SinkOrdersResponse{}
-	mi := &file_sink_proto_msgTypes[17]
+	mi := &file_sink_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +2088,7 @@ func (x *SinkOrdersResponse) String() string {
 func (*SinkOrdersResponse) ProtoMessage() {}
 
 func (x *SinkOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[17]
+	mi := &file_sink_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +2101,7 @@ func (x *SinkOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrdersResponse.ProtoReflect.Descriptor instead.
 func (*SinkOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{17}
+	return file_sink_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SinkOrdersResponse) GetPart() *SinkPart {
@@ -1429,7 +2131,7 @@ type SaveSinkRecordsRequest struct {
 
 func (x *SaveSinkRecordsRequest) Reset() {
 	*x = SaveSinkRecordsRequest{}
-	mi := &file_sink_proto_msgTypes[18]
+	mi := &file_sink_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +2143,7 @@ func (x *SaveSinkRecordsRequest) String() string {
 func (*SaveSinkRecordsRequest) ProtoMessage() {}
 
 func (x *SaveSinkRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[18]
+	mi := &file_sink_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +2156,7 @@ func (x *SaveSinkRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSinkRecordsRequest.ProtoReflect.Descriptor instead.
 func (*SaveSinkRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{18}
+	return file_sink_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SaveSinkRecordsRequest) GetLog() string {
@@ -1487,7 +2189,7 @@ type CarriedSinkRecords struct {
 
 func (x *CarriedSinkRecords) Reset() {
 	*x = CarriedSinkRecords{}
-	mi := &file_sink_proto_msgTypes[19]
+	mi := &file_sink_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +2201,7 @@ func (x *CarriedSinkRecords) String() string {
 func (*CarriedSinkRecords) ProtoMessage() {}
 
 func (x *CarriedSinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[19]
+	mi := &file_sink_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +2214,7 @@ func (x *CarriedSinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarriedSinkRecords.ProtoReflect.Descriptor instead.
 func (*CarriedSinkRecords) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{19}
+	return file_sink_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CarriedSinkRecords) GetRecords() *SinkRecords {
@@ -1548,7 +2250,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xd7\b\n" +
+	"sink.proto\x12\frangefeed.v1\"\xf4\b\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1581,7 +2283,8 @@ const file_sink_proto_rawDesc = "" +
 	"load_began\x18\xbf\x01 \x01(\x04H\x06R\tloadBegan\x88\x01\x01\x121\n" +
 	"\x06commit\x18\x98\x01 \x01(\v2\x18.rangefeed.v1.SinkCommitR\x06commit\x12\x1f\n" +
 	"\bgiven_up\x18\x99\x01 \x01(\x04H\aR\agivenUp\x88\x01\x01\x127\n" +
-	"\bdiscards\x18\x9a\x01 \x01(\v2\x1a.rangefeed.v1.SinkDiscardsR\bdiscardsB\x15\n" +
+	"\bdiscards\x18\x9a\x01 \x01(\v2\x1a.rangefeed.v1.SinkDiscardsR\bdiscards\x12\x1b\n" +
+	"\bactivity\x18\xd2\x01 \x01(\tR\bactivityB\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
@@ -1627,16 +2330,74 @@ const file_sink_proto_rawDesc = "" +
 	"\bset_back\x18Z \x01(\x04H\x00R\asetBack\x88\x01\x01B\v\n" +
 	"\t_set_back\"2\n" +
 	"\x12SinkReportResponse\x12\x1c\n" +
-	"\tdeletions\x18\x01 \x01(\x04R\tdeletions\"\x8a\x01\n" +
+	"\tdeletions\x18\x01 \x01(\x04R\tdeletions\"\xbe\x01\n" +
 	"\vSinkRecords\x12.\n" +
 	"\x05sinks\x18\x01 \x03(\v2\x18.rangefeed.v1.SinkRecordR\x05sinks\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12/\n" +
-	"\x04logs\x18\x03 \x03(\v2\x1b.rangefeed.v1.SinkRecordLogR\x04logs\"j\n" +
+	"\x04logs\x18\x03 \x03(\v2\x1b.rangefeed.v1.SinkRecordLogR\x04logs\x122\n" +
+	"\aledgers\x18\x04 \x03(\v2\x18.rangefeed.v1.SinkLedgerR\aledgers\"\x8b\x01\n" +
+	"\n" +
+	"SinkLedger\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x1e.rangefeed.v1.SinkReceiptBlockR\x06blocks\x121\n" +
+	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\"\x7f\n" +
+	"\vSinkReceipt\x12\x14\n" +
+	"\x05until\x18\x01 \x01(\x06R\x05until\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
+	"\acolumns\x18\x03 \x01(\x06R\acolumns\x12\x14\n" +
+	"\x05typed\x18\x04 \x01(\x06R\x05typed\x12\x12\n" +
+	"\x04kept\x18\x05 \x01(\x06R\x04kept\"h\n" +
+	"\x10SinkReceiptBlock\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\x06R\x04kept\"\x81\x01\n" +
+	"\x13SinkReceiptsRequest\x12'\n" +
+	"\x03run\x18\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x03run\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12+\n" +
+	"\x03add\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x03add\"\x99\x01\n" +
+	"\x14SinkReceiptsResponse\x12\x16\n" +
+	"\x06latest\x18\x01 \x01(\x04R\x06latest\x126\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x1e.rangefeed.v1.SinkReceiptBlockR\x06blocks\x121\n" +
+	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\"\xf6\x01\n" +
 	"\n" +
 	"SinkRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bnumbered\x18\x02 \x01(\x04R\bnumbered\x12,\n" +
-	"\x05parts\x18\x03 \x03(\v2\x16.rangefeed.v1.SinkPartR\x05parts\"\xe9\x01\n" +
+	"\x05parts\x18\x03 \x03(\v2\x16.rangefeed.v1.SinkPartR\x05parts\x12\x16\n" +
+	"\x06paused\x18\x04 \x01(\x04R\x06paused\x12<\n" +
+	"\n" +
+	"definition\x18\x05 \x01(\v2\x1c.rangefeed.v1.SinkDefinitionR\n" +
+	"definition\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x18\n" +
+	"\adefined\x18\a \x01(\x04R\adefined\"\xaa\x02\n" +
+	"\x0eSinkDefinition\x12\x1a\n" +
+	"\bsettings\x18\x01 \x01(\tR\bsettings\x12@\n" +
+	"\x06tables\x18\x02 \x03(\v2(.rangefeed.v1.SinkDefinition.TablesEntryR\x06tables\x12C\n" +
+	"\acolumns\x18\x03 \x03(\v2).rangefeed.v1.SinkDefinition.ColumnsEntryR\acolumns\x1a9\n" +
+	"\vTablesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fColumnsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"z\n" +
+	"\x11AttendSinkRequest\x12'\n" +
+	"\x03run\x18\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x03run\x12<\n" +
+	"\n" +
+	"definition\x18\x02 \x01(\v2\x1c.rangefeed.v1.SinkDefinitionR\n" +
+	"definition\",\n" +
+	"\x12AttendSinkResponse\x12\x16\n" +
+	"\x06paused\x18\x01 \x01(\x04R\x06paused\"\xbb\x01\n" +
+	"\x12ManageSinksRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12<\n" +
+	"\x05order\x18\x02 \x01(\x0e2&.rangefeed.v1.ManageSinksRequest.OrderR\x05order\"S\n" +
+	"\x05Order\x12\x15\n" +
+	"\x11ORDER_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vORDER_PAUSE\x10\x01\x12\x10\n" +
+	"\fORDER_RESUME\x10\x02\x12\x10\n" +
+	"\fORDER_FORGET\x10\x03\")\n" +
+	"\x13ManageSinksResponse\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\"\xe9\x01\n" +
 	"\bSinkPart\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12/\n" +
@@ -1691,50 +2452,77 @@ func file_sink_proto_rawDescGZIP() []byte {
 	return file_sink_proto_rawDescData
 }
 
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_sink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_sink_proto_goTypes = []any{
-	(*SinkReport)(nil),             // 0: rangefeed.v1.SinkReport
-	(*SinkDiscards)(nil),           // 1: rangefeed.v1.SinkDiscards
-	(*SinkCommit)(nil),             // 2: rangefeed.v1.SinkCommit
-	(*SinkLength)(nil),             // 3: rangefeed.v1.SinkLength
-	(*SinkLengths)(nil),            // 4: rangefeed.v1.SinkLengths
-	(*SinkLoad)(nil),               // 5: rangefeed.v1.SinkLoad
-	(*SinkSibling)(nil),            // 6: rangefeed.v1.SinkSibling
-	(*SinkRun)(nil),                // 7: rangefeed.v1.SinkRun
-	(*SinkConsumer)(nil),           // 8: rangefeed.v1.SinkConsumer
-	(*SinkReportResponse)(nil),     // 9: rangefeed.v1.SinkReportResponse
-	(*SinkRecords)(nil),            // 10: rangefeed.v1.SinkRecords
-	(*SinkRecord)(nil),             // 11: rangefeed.v1.SinkRecord
-	(*SinkPart)(nil),               // 12: rangefeed.v1.SinkPart
-	(*SinkOrder)(nil),              // 13: rangefeed.v1.SinkOrder
-	(*SinkDiscard)(nil),            // 14: rangefeed.v1.SinkDiscard
-	(*SinkRecordLog)(nil),          // 15: rangefeed.v1.SinkRecordLog
-	(*SinkOrdersRequest)(nil),      // 16: rangefeed.v1.SinkOrdersRequest
-	(*SinkOrdersResponse)(nil),     // 17: rangefeed.v1.SinkOrdersResponse
-	(*SaveSinkRecordsRequest)(nil), // 18: rangefeed.v1.SaveSinkRecordsRequest
-	(*CarriedSinkRecords)(nil),     // 19: rangefeed.v1.CarriedSinkRecords
+	(ManageSinksRequest_Order)(0),  // 0: rangefeed.v1.ManageSinksRequest.Order
+	(*SinkReport)(nil),             // 1: rangefeed.v1.SinkReport
+	(*SinkDiscards)(nil),           // 2: rangefeed.v1.SinkDiscards
+	(*SinkCommit)(nil),             // 3: rangefeed.v1.SinkCommit
+	(*SinkLength)(nil),             // 4: rangefeed.v1.SinkLength
+	(*SinkLengths)(nil),            // 5: rangefeed.v1.SinkLengths
+	(*SinkLoad)(nil),               // 6: rangefeed.v1.SinkLoad
+	(*SinkSibling)(nil),            // 7: rangefeed.v1.SinkSibling
+	(*SinkRun)(nil),                // 8: rangefeed.v1.SinkRun
+	(*SinkConsumer)(nil),           // 9: rangefeed.v1.SinkConsumer
+	(*SinkReportResponse)(nil),     // 10: rangefeed.v1.SinkReportResponse
+	(*SinkRecords)(nil),            // 11: rangefeed.v1.SinkRecords
+	(*SinkLedger)(nil),             // 12: rangefeed.v1.SinkLedger
+	(*SinkReceipt)(nil),            // 13: rangefeed.v1.SinkReceipt
+	(*SinkReceiptBlock)(nil),       // 14: rangefeed.v1.SinkReceiptBlock
+	(*SinkReceiptsRequest)(nil),    // 15: rangefeed.v1.SinkReceiptsRequest
+	(*SinkReceiptsResponse)(nil),   // 16: rangefeed.v1.SinkReceiptsResponse
+	(*SinkRecord)(nil),             // 17: rangefeed.v1.SinkRecord
+	(*SinkDefinition)(nil),         // 18: rangefeed.v1.SinkDefinition
+	(*AttendSinkRequest)(nil),      // 19: rangefeed.v1.AttendSinkRequest
+	(*AttendSinkResponse)(nil),     // 20: rangefeed.v1.AttendSinkResponse
+	(*ManageSinksRequest)(nil),     // 21: rangefeed.v1.ManageSinksRequest
+	(*ManageSinksResponse)(nil),    // 22: rangefeed.v1.ManageSinksResponse
+	(*SinkPart)(nil),               // 23: rangefeed.v1.SinkPart
+	(*SinkOrder)(nil),              // 24: rangefeed.v1.SinkOrder
+	(*SinkDiscard)(nil),            // 25: rangefeed.v1.SinkDiscard
+	(*SinkRecordLog)(nil),          // 26: rangefeed.v1.SinkRecordLog
+	(*SinkOrdersRequest)(nil),      // 27: rangefeed.v1.SinkOrdersRequest
+	(*SinkOrdersResponse)(nil),     // 28: rangefeed.v1.SinkOrdersResponse
+	(*SaveSinkRecordsRequest)(nil), // 29: rangefeed.v1.SaveSinkRecordsRequest
+	(*CarriedSinkRecords)(nil),     // 30: rangefeed.v1.CarriedSinkRecords
+	nil,                            // 31: rangefeed.v1.SinkDefinition.TablesEntry
+	nil,                            // 32: rangefeed.v1.SinkDefinition.ColumnsEntry
 }
 var file_sink_proto_depIdxs = []int32{
-	8,  // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
-	6,  // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
-	5,  // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
-	2,  // 3: rangefeed.v1.SinkReport.commit:type_name -> rangefeed.v1.SinkCommit
-	1,  // 4: rangefeed.v1.SinkReport.discards:type_name -> rangefeed.v1.SinkDiscards
-	3,  // 5: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
-	11, // 6: rangefeed.v1.SinkRecords.sinks:type_name -> rangefeed.v1.SinkRecord
-	15, // 7: rangefeed.v1.SinkRecords.logs:type_name -> rangefeed.v1.SinkRecordLog
-	12, // 8: rangefeed.v1.SinkRecord.parts:type_name -> rangefeed.v1.SinkPart
-	13, // 9: rangefeed.v1.SinkPart.orders:type_name -> rangefeed.v1.SinkOrder
-	14, // 10: rangefeed.v1.SinkOrder.discard:type_name -> rangefeed.v1.SinkDiscard
-	7,  // 11: rangefeed.v1.SinkOrdersRequest.run:type_name -> rangefeed.v1.SinkRun
-	13, // 12: rangefeed.v1.SinkOrdersRequest.add:type_name -> rangefeed.v1.SinkOrder
-	12, // 13: rangefeed.v1.SinkOrdersResponse.part:type_name -> rangefeed.v1.SinkPart
-	10, // 14: rangefeed.v1.CarriedSinkRecords.records:type_name -> rangefeed.v1.SinkRecords
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
+	7,  // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
+	6,  // 2: rangefeed.v1.SinkReport.load:type_name -> rangefeed.v1.SinkLoad
+	3,  // 3: rangefeed.v1.SinkReport.commit:type_name -> rangefeed.v1.SinkCommit
+	2,  // 4: rangefeed.v1.SinkReport.discards:type_name -> rangefeed.v1.SinkDiscards
+	4,  // 5: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
+	17, // 6: rangefeed.v1.SinkRecords.sinks:type_name -> rangefeed.v1.SinkRecord
+	26, // 7: rangefeed.v1.SinkRecords.logs:type_name -> rangefeed.v1.SinkRecordLog
+	12, // 8: rangefeed.v1.SinkRecords.ledgers:type_name -> rangefeed.v1.SinkLedger
+	14, // 9: rangefeed.v1.SinkLedger.blocks:type_name -> rangefeed.v1.SinkReceiptBlock
+	13, // 10: rangefeed.v1.SinkLedger.recent:type_name -> rangefeed.v1.SinkReceipt
+	8,  // 11: rangefeed.v1.SinkReceiptsRequest.run:type_name -> rangefeed.v1.SinkRun
+	13, // 12: rangefeed.v1.SinkReceiptsRequest.add:type_name -> rangefeed.v1.SinkReceipt
+	14, // 13: rangefeed.v1.SinkReceiptsResponse.blocks:type_name -> rangefeed.v1.SinkReceiptBlock
+	13, // 14: rangefeed.v1.SinkReceiptsResponse.recent:type_name -> rangefeed.v1.SinkReceipt
+	23, // 15: rangefeed.v1.SinkRecord.parts:type_name -> rangefeed.v1.SinkPart
+	18, // 16: rangefeed.v1.SinkRecord.definition:type_name -> rangefeed.v1.SinkDefinition
+	31, // 17: rangefeed.v1.SinkDefinition.tables:type_name -> rangefeed.v1.SinkDefinition.TablesEntry
+	32, // 18: rangefeed.v1.SinkDefinition.columns:type_name -> rangefeed.v1.SinkDefinition.ColumnsEntry
+	8,  // 19: rangefeed.v1.AttendSinkRequest.run:type_name -> rangefeed.v1.SinkRun
+	18, // 20: rangefeed.v1.AttendSinkRequest.definition:type_name -> rangefeed.v1.SinkDefinition
+	0,  // 21: rangefeed.v1.ManageSinksRequest.order:type_name -> rangefeed.v1.ManageSinksRequest.Order
+	24, // 22: rangefeed.v1.SinkPart.orders:type_name -> rangefeed.v1.SinkOrder
+	25, // 23: rangefeed.v1.SinkOrder.discard:type_name -> rangefeed.v1.SinkDiscard
+	8,  // 24: rangefeed.v1.SinkOrdersRequest.run:type_name -> rangefeed.v1.SinkRun
+	24, // 25: rangefeed.v1.SinkOrdersRequest.add:type_name -> rangefeed.v1.SinkOrder
+	23, // 26: rangefeed.v1.SinkOrdersResponse.part:type_name -> rangefeed.v1.SinkPart
+	11, // 27: rangefeed.v1.CarriedSinkRecords.records:type_name -> rangefeed.v1.SinkRecords
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_sink_proto_init() }
@@ -1744,22 +2532,23 @@ func file_sink_proto_init() {
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
 	file_sink_proto_msgTypes[8].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[13].OneofWrappers = []any{
+	file_sink_proto_msgTypes[23].OneofWrappers = []any{
 		(*SinkOrder_Discard)(nil),
 	}
-	file_sink_proto_msgTypes[18].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   20,
+			NumEnums:      1,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_sink_proto_goTypes,
 		DependencyIndexes: file_sink_proto_depIdxs,
+		EnumInfos:         file_sink_proto_enumTypes,
 		MessageInfos:      file_sink_proto_msgTypes,
 	}.Build()
 	File_sink_proto = out.File

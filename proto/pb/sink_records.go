@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -28,6 +29,19 @@ func (r *SinkOrdersRequest) Check() error {
 		return errors.New("an order must be a discard, with a timestamp")
 	}
 	return CheckConsumerName(r.Run.GetName())
+}
+
+// Check refuses a request that names no whole sink, unless it only reads all.
+func (r *ManageSinksRequest) Check() error {
+	switch {
+	case ManageSinksRequest_Order_name[int32(r.Order)] == "":
+		return errors.New("this release does not know that order")
+	case r.Name == "" && r.Order == ManageSinksRequest_ORDER_UNSPECIFIED:
+		return nil
+	case strings.Contains(r.Name, "."):
+		return errors.New("a sink's name has no dot")
+	}
+	return CheckConsumerName(r.Name)
 }
 
 // Merge returns all that two copies from one cluster say. Either may be nil, and neither is changed.

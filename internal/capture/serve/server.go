@@ -51,6 +51,9 @@ type Control interface {
 	ReportToGroup(context.Context, *pb.ReportToGroupRequest) (*pb.GroupAssignment, error)
 	ReportSink(context.Context, *pb.SinkReport) error
 	SinkOrders(context.Context, *pb.SinkOrdersRequest) (*pb.SinkOrdersResponse, error)
+	SinkReceipts(context.Context, *pb.SinkReceiptsRequest) (*pb.SinkReceiptsResponse, error)
+	AttendSink(context.Context, *pb.AttendSinkRequest) (*pb.AttendSinkResponse, error)
+	ManageSinks(context.Context, *pb.ManageSinksRequest) (*pb.ManageSinksResponse, error)
 	SaveSinkRecords(context.Context, *pb.SaveSinkRecordsRequest) (*pb.CarriedSinkRecords, error)
 	SinkLengths(context.Context) (*pb.SinkLengths, error)
 }

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -51,6 +52,36 @@ func (s service) SaveSinkRecords(ctx context.Context, req *pb.SaveSinkRecordsReq
 	}
 	err = s.askAboutRecords(ctx, req.Log, func(ctx context.Context) (err error) {
 		resp, err = s.cfg.Control.SaveSinkRecords(ctx, req)
+		return err
+	})
+	return resp, err
+}
+
+func (s service) SinkReceipts(ctx context.Context, req *pb.SinkReceiptsRequest) (resp *pb.SinkReceiptsResponse, err error) {
+	if err := req.Check(); err != nil {
+		return nil, grpcError(httpapi.BadRequest("%v", err))
+	}
+	err = s.askAboutRecords(ctx, req.Run.Name, func(ctx context.Context) (err error) {
+		resp, err = s.cfg.Control.SinkReceipts(ctx, req)
+		return err
+	})
+	return resp, err
+}
+
+func (s service) AttendSink(ctx context.Context, req *pb.AttendSinkRequest) (resp *pb.AttendSinkResponse, err error) {
+	err = s.askAboutRecords(ctx, req.Run.GetName(), func(ctx context.Context) (err error) {
+		resp, err = s.cfg.Control.AttendSink(ctx, req)
+		return err
+	})
+	return resp, err
+}
+
+func (s service) ManageSinks(ctx context.Context, req *pb.ManageSinksRequest) (resp *pb.ManageSinksResponse, err error) {
+	if err := req.Check(); err != nil {
+		return nil, grpcError(httpapi.BadRequest("%v", err))
+	}
+	err = s.askAboutRecords(ctx, cmp.Or(req.Name, "all"), func(ctx context.Context) (err error) { // An admin may act under any name.
+		resp, err = s.cfg.Control.ManageSinks(ctx, req)
 		return err
 	})
 	return resp, err

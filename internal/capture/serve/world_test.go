@@ -173,6 +173,18 @@ func (w *world) SinkOrders(context.Context, *pb.SinkOrdersRequest) (*pb.SinkOrde
 	return nil, errors.ErrUnsupported
 }
 
+func (w *world) SinkReceipts(context.Context, *pb.SinkReceiptsRequest) (*pb.SinkReceiptsResponse, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (w *world) AttendSink(context.Context, *pb.AttendSinkRequest) (*pb.AttendSinkResponse, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (w *world) ManageSinks(context.Context, *pb.ManageSinksRequest) (*pb.ManageSinksResponse, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (w *world) SaveSinkRecords(context.Context, *pb.SaveSinkRecordsRequest) (*pb.CarriedSinkRecords, error) {
 	return nil, errors.ErrUnsupported
 }

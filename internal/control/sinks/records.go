@@ -64,16 +64,13 @@ func familyOf(consumer string) string {
 }
 
 func findPart(r *pb.SinkRecords, req *pb.SinkOrdersRequest) (*pb.SinkRecord, *pb.SinkPart) {
-	i := slices.IndexFunc(r.Sinks, func(s *pb.SinkRecord) bool { return s.Name == familyOf(req.Run.Name) })
-	if i < 0 {
-		return nil, nil
-	}
-	for _, part := range r.Sinks[i].Parts {
+	record := findRecord(r, req.Run.Name)
+	for _, part := range record.GetParts() {
 		if part.Consumer == req.Run.Name && part.Origin == req.Origin {
-			return r.Sinks[i], part
+			return record, part
 		}
 	}
-	return r.Sinks[i], nil
+	return record, nil
 }
 
 // add numbers the orders that are new, and reports whether there were any. It copies only the fields that this version has checked.
@@ -125,7 +122,7 @@ func makeRoom(r *pb.SinkRecords, reports *pb.SinksRecord, own *pb.SinkRecord, ke
 		if ofOwn > pb.MaxSinkOrderBytes {
 			among = []*pb.SinkRecord{own}
 		} else if all <= maxOrderBytes && parts <= maxParts {
-			r.Sinks = slices.DeleteFunc(r.Sinks, func(s *pb.SinkRecord) bool { return len(s.Parts) == 0 })
+			r.Sinks = slices.DeleteFunc(r.Sinks, isEmpty)
 			return nil
 		}
 		var from *pb.SinkRecord
@@ -186,7 +183,8 @@ func ForgetLog(r *pb.SinkRecords, name string) {
 
 // CarryRecords returns r as a backup location keeps it. The cluster may lack what sinks have done up to unknownUntil.
 func CarryRecords(r *pb.SinkRecords, reports *pb.SinksRecord, unknownUntil, now timestamp.TS) *pb.CarriedSinkRecords {
-	carried := &pb.SinkRecords{Sinks: proto.CloneOf(r).Sinks, Revision: r.Revision}
+	carried := proto.CloneOf(r)
+	carried.Logs = nil
 	for _, s := range carried.Sinks {
 		for _, part := range s.Parts {
 			part.Whole = part.KnownUntil >= max(uint64(unknownUntil), lastDiscard(reports, part.Consumer))
@@ -209,7 +207,8 @@ func lastDiscard(reports *pb.SinksRecord, name string) (ts uint64) {
 
 // InheritRecords puts what a parent has carried in the place of the new cluster's own.
 func InheritRecords(r *pb.SinkRecords, parent *pb.CarriedSinkRecords, now timestamp.TS) {
-	r.Sinks, r.Revision = proto.CloneOf(cmp.Or(parent.GetRecords(), &pb.SinkRecords{})).Sinks, r.Revision+1
+	inherited := proto.CloneOf(cmp.Or(parent.GetRecords(), &pb.SinkRecords{}))
+	r.Sinks, r.Ledgers, r.Revision = inherited.Sinks, inherited.Ledgers, r.Revision+1
 	for _, s := range r.Sinks {
 		for _, part := range s.Parts {
 			// Among forgotten discards, a destination could not find one whose order the log had yet to save.

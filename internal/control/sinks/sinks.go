@@ -27,8 +27,9 @@ import (
 
 const (
 	// maxSinks and maxErrorBytes keep the record within one write of etcd.
-	maxSinks      = 1024
-	maxErrorBytes = 512
+	maxSinks         = 1024
+	maxErrorBytes    = 512
+	maxActivityRunes = 96
 	// maxFamilySinks may share the part of their name before a dot. One
 	// certificate can make any number of those, and must not take every place.
 	maxFamilySinks = maxSinks / 4
@@ -96,6 +97,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	// it, so the last error stays until there is another.
 	entry := &pb.SinkEntry{Report: proto.CloneOf(report), Heard: uint64(now), ErrorAt: old.GetErrorAt(), DeadLetterAt: old.GetDeadLetterAt()}
 	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), last.GetError()
+	entry.Report.Activity = fmt.Sprintf("%.*s", maxActivityRunes, strings.Map(asciiOnly, report.Activity))
 	entry.Report.Destination = cmp.Or(report.Destination, last.GetDestination())
 	entry.Report.Formerly, entry.Report.Started = "", max(started, min(report.Started, uint64(now)))
 	entry.Report.Siblings, entry.Report.Discards = nil, laterDiscards(report, last)
@@ -193,6 +195,13 @@ func printable(text string) string {
 	}, text)
 }
 
+func asciiOnly(r rune) rune {
+	if r < ' ' || r > '~' {
+		return ' '
+	}
+	return r
+}
+
 // shorten cuts out the middle, because an error begins with the key and ends with the remedy.
 func shorten(text string) string {
 	if len(text) <= maxErrorBytes {
@@ -272,7 +281,7 @@ func Describe(r *pb.SinksRecord, holds []*pb.Hold, now timestamp.TS) ([]adminapi
 		if e.Report.Alive() && now.Sub(lines[i].Heard) > silentAfter {
 			lines[i].State = adminapi.SinkSilent
 		} else if e.Report.Alive() {
-			lines[i].ChangesPerSecond = e.Report.ChangesPerSecond
+			lines[i].ChangesPerSecond, lines[i].Activity = e.Report.ChangesPerSecond, e.Report.Activity
 		}
 		if l := e.Report.Load; l != nil && lines[i].State == pb.SinkLoading {
 			lines[i].Load = &adminapi.SinkLoad{Rows: l.Rows, RowsPerSecond: l.RowsPerSecond, LeftSeconds: l.LeftSeconds}

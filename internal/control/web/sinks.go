@@ -23,6 +23,7 @@ type sink struct {
 	Kind        string `json:"kind"`
 	Host        string `json:"host"`
 	State       string `json:"state"`
+	Activity    string `json:"activity"`
 	Tone        string `json:"tone"`   // Of the state.
 	LagMs       *int64 `json:"lag_ms"` // Nil until it has acknowledged something.
 	LagTone     string `json:"lag_tone"`
@@ -61,7 +62,7 @@ func (r Reading) sinks() []sink {
 	list := []sink{}
 	for _, s := range r.Sinks {
 		line := sink{
-			Name: s.Name, Kind: s.Kind, Host: s.Host, State: s.State, Tone: stateTone(s), Error: s.Error, DeadLetters: s.DeadLetters,
+			Name: s.Name, Kind: s.Kind, Host: s.Host, State: s.State, Activity: s.Activity, Tone: stateTone(s), Error: s.Error, DeadLetters: s.DeadLetters,
 			LagTone: overdueTone(s.OverdueSeconds, s.IntervalSeconds), IntervalMs: int64(s.IntervalSeconds * 1000), ChangesPerSecond: s.ChangesPerSecond,
 		}
 		if s.Checkpoint != 0 {

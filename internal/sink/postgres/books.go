@@ -19,9 +19,9 @@ type books struct {
 	tx pgx.Tx
 	t  *table
 
-	from, until client.Timestamp // Of the period.
-	opened      client.Timestamp
-	opening     totals
+	from, until      client.Timestamp // Of the period.
+	opened           client.Timestamp
+	opening, closing totals
 	// comparable and untimedComparable say that the opening sums of all columns were taken over the present ones.
 	comparable, untimedComparable bool
 	// restored says that a row has been put back since. Suspect says that the rows must be read, whatever the seals say.
@@ -55,12 +55,16 @@ func (d *Destination) checkBooks(ctx context.Context, tx pgx.Tx, partitions []pa
 	if err := d.checkDiscards(ctx, tx, partitions, from, until, refused); err != nil {
 		return err
 	}
+	var proofs []tableProof
 	for _, b := range all {
 		if err := b.close(ctx, partitions); err != nil {
 			return err
 		}
+		proofs = append(proofs, tableProof{b.t, b.period(), b.closing})
 	}
-	return nil
+	var batch pgx.Batch
+	d.queueReceipt(&batch, receiptFor(closedPeriod{from, until, audit.Count, refused.Count, sink.Hex(audit.Digest)}, proofs))
+	return tx.SendBatch(ctx, &batch).Close()
 }
 
 func (b *books) period() reading { return b.readings.between(b.from, b.until) }
@@ -134,6 +138,7 @@ func (b *books) close(ctx context.Context, partitions []partitionRow) error {
 	if period.Mistyped != "" {
 		return sink.Fatal(fmt.Errorf("%s; %w", period.Mistyped, errAltered))
 	}
+	b.closing = closing
 	return b.carryForward(ctx, closing, unread)
 }
 
@@ -151,9 +156,8 @@ func (b *books) balance(ctx context.Context, want totals) (closing totals, unrea
 
 // sumRows is balance by reading every row.
 func (b *books) sumRows(ctx context.Context, want totals) (closing totals, err error) {
-	t, all := b.t, balanceOf(b.t)
-	// The timestamp is a constant, so that the planner knows how little of the history it needs.
-	err = b.tx.QueryRow(ctx, fmt.Sprintf(`SELECT %s FROM (%s) state`, all.sums(), t.stateAt(all.columns(), b.until.String())), pgx.QueryExecModeExec).Scan(closing.targets()...)
+	t := b.t
+	closing, err = t.sumState(ctx, b.tx.Conn(), b.until)
 	balances := func(term int) bool { return closing[term] == want[term] }
 	var overlaps bool
 	if err == nil && b.restored && !balances(timedValues) {
@@ -175,6 +179,13 @@ func (b *books) sumRows(ctx context.Context, want totals) (closing totals, err e
 		return closing, sink.Fatal(fmt.Errorf("%s and %s do not add up: %w; %w", t.rows, t.changes, fault, errAltered))
 	}
 	return closing, nil
+}
+
+// sumState reads every row. The timestamp is a constant, so that the planner knows how little of the history it needs.
+func (t *table) sumState(ctx context.Context, conn *pgx.Conn, ts client.Timestamp) (sums totals, err error) {
+	b := balanceOf(t)
+	err = conn.QueryRow(ctx, fmt.Sprintf(`SELECT %s FROM (%s) state`, b.sums(), t.stateAt(b.columns(), ts.String())), pgx.QueryExecModeExec).Scan(sums.targets()...)
+	return sums, err
 }
 
 // sealsAddUpTo reports whether the seals are those of a state at the period's end, once the later changes that the lanes have read are added to that.

@@ -100,7 +100,7 @@ function sinkRow(s) {
   if (s.dead_letters > 0) problems.push(element("div", "slow", `Dead letters outstanding: ${count(s.dead_letters)}`));
   return [
     titled(s.name, `${s.kind} on ${s.host}`),
-    cell(s.tone, s.state),
+    cell(s.tone, s.state, ...(s.activity ? [element("small", "", s.activity)] : [])),
     s.lag_ms == null ? "–" : cell(s.lag_tone, duration(s.lag_ms)),
     s.lag_ms == null ? "–" : duration(s.interval_ms),
     count(s.changes_per_second),

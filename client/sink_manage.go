@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+type (
+	// SinkRecords are what the cluster knows of some sinks, as of their Now.
+	SinkRecords = adminapi.SinkRecords
+	// A SinkRecord has one sink's definition, whether it is paused, and what each of its partitions last said.
+	SinkRecord = adminapi.SinkRecord
+)
+
+// A SinkDefinition is what a sink runs with. It must have no password or key.
+type SinkDefinition struct {
+	Settings        string
+	Tables, Columns map[string]string
+}
+
+// AttendSink reports whether the sink of a consumer is to pause. If as is the latest owner's report, the cluster also keeps a definition that is not nil.
+func (c *Client) AttendSink(ctx context.Context, as SinkReport, definition *SinkDefinition) (paused bool, _ error) {
+	req := &pb.AttendSinkRequest{Run: as.run()}
+	if d := definition; d != nil {
+		req.Definition = &pb.SinkDefinition{Settings: d.Settings, Tables: d.Tables, Columns: d.Columns}
+	}
+	resp, err := call(ctx, c, pb.FeedClient.AttendSink, req)
+	return resp.GetPaused() != 0, orNoSinkOrders(err)
+}
+
+// Sinks returns the sink of a name, if there is one, or all if the name is empty. Like the next three, it needs an admin's certificate.
+func (c *Client) Sinks(ctx context.Context, name string) (SinkRecords, error) {
+	return c.manageSinks(ctx, name, pb.ManageSinksRequest_ORDER_UNSPECIFIED)
+}
+
+// PauseSink tells every partition of a sink to leave its destination, now and at each start, until ResumeSink. It does not wait for them.
+func (c *Client) PauseSink(ctx context.Context, name string) (SinkRecords, error) {
+	return c.manageSinks(ctx, name, pb.ManageSinksRequest_ORDER_PAUSE)
+}
+
+// ResumeSink undoes PauseSink.
+func (c *Client) ResumeSink(ctx context.Context, name string) (SinkRecords, error) {
+	return c.manageSinks(ctx, name, pb.ManageSinksRequest_ORDER_RESUME)
+}
+
+// DeleteSink releases the names and holds of a sink whose processes have all ended. Its discards and receipts stay, and so does its destination.
+func (c *Client) DeleteSink(ctx context.Context, s SinkRecord) error {
+	if i := slices.IndexFunc(s.Partitions, adminapi.Sink.IsAlive); i >= 0 {
+		return fmt.Errorf("%s is %s on %s, and would take its name again; stop every process of the sink first, its standbys too. One that was killed counts as alive for 30 seconds",
+			s.Partitions[i].Name, s.Partitions[i].State, s.Partitions[i].Host)
+	}
+	// The sink is listed for as long as a partition is, so a deletion that is interrupted can be repeated.
+	var names []string
+	for _, consumer := range s.Consumers {
+		if !slices.ContainsFunc(s.Partitions, func(p adminapi.Sink) bool { return p.Name == consumer.Name }) {
+			names = append(names, consumer.Name)
+		}
+	}
+	for _, p := range s.Partitions {
+		names = append(names, p.Name)
+	}
+	for _, name := range names {
+		if err := c.DeleteConsumer(ctx, name); err != nil && !errors.Is(err, ErrNoConsumer) {
+			return err
+		}
+	}
+	_, err := c.manageSinks(ctx, s.Name, pb.ManageSinksRequest_ORDER_FORGET)
+	return err
+}
+
+func (c *Client) manageSinks(ctx context.Context, name string, order pb.ManageSinksRequest_Order) (records SinkRecords, _ error) {
+	resp, err := call(ctx, c, pb.FeedClient.ManageSinks, &pb.ManageSinksRequest{Name: name, Order: order})
+	if err != nil {
+		return records, orNoSinkOrders(err)
+	}
+	err = json.Unmarshal(resp.Json, &records)
+	return records, err
+}
