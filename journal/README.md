@@ -116,6 +116,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [closing-as-changes-arrive](closing-as-changes-arrive.md): lanes, seals and a pass in the background, and the verdicts that they share with a close that reads everything.
 - [receipts-for-closed-periods](receipts-for-closed-periods.md): what the cluster keeps of each close, and how it stays small.
 - [one-record-for-a-sink](one-record-for-a-sink.md): a sink's definition and pause in control, and what the record has yet to replace.
+- [iceberg-without-deletes](iceberg-without-deletes.md): tables that any engine can read, at the cost of a rewrite in each commit.
 - [withholding](withholding.md): where fields are omitted or masked and rows filtered, and how billing is still audited.
 - [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
 - [kafka-one-writer](kafka-one-writer.md): why each partition of a topic has one writer, and what becomes of the topics that had several.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -42,11 +43,15 @@ from where the AWS tools find them.`,
 	f.StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of the S3 service (default: the one that the catalog names, or Amazon's)")
 	f.BoolVar(&cfg.PlainCreation, "plain-creation", false, "for a catalog without staged creation, where a new table answers as empty until the first commit")
 	f.BoolVar(&cfg.NoTags, "no-tags", false, "promise that nobody tags or branches the tables, so that a SeaweedFS that can lose a tag will do")
+	f.StringVar(&cfg.Deletes, "deletes", "", "the `KIND` of deletes: equality, or none, with which any engine can read the tables but each commit rewrites those that have changed (default: as last given, or equality)")
 	f.DurationVar(&cfg.Retain, "retain", iceberg.DefaultRetain, "how long to keep a replaced snapshot and its files; no query may take longer")
 	f.IntVar(&cfg.MaxSnapshots, "max-snapshots", iceberg.DefaultMaxSnapshots, "the most snapshots that a table lists, apart from tagged ones")
 	cmd.MarkFlagsMutuallyExclusive("catalog-token", "catalog-credential", "catalog-sigv4")
 	require(cmd, "catalog", "namespace")
 	return sinkVerb(cmd, "table", time.Minute, func(_ string, set *tables.Set) (sink.Destination, error) {
+		if cfg.Deletes != "" && cfg.Deletes != iceberg.EqualityDeletes && cfg.Deletes != iceberg.NoDeletes {
+			return nil, fmt.Errorf("--deletes is %q, and must be equality or none", cfg.Deletes)
+		}
 		if cfg.Credential == "" {
 			if err := refuseUnused(cmd, "without --catalog-credential", "catalog-token-url", "catalog-scope"); err != nil {
 				return nil, err

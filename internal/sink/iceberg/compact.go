@@ -86,11 +86,14 @@ func (w *writer) compact(t *table) {
 	})
 }
 
-// collect makes drafts of a table's finished compactions. If the table has too many runs, it waits for the newest.
-func (w *writer) collect(ctx context.Context, t *table) (err error) {
-	if n := len(t.compactions); n > 0 && len(w.own().Shares[t.Name].Runs) >= t.compactions[n-1].awaitAt {
+// collect makes drafts of a table's finished compactions. It waits for all of them if told to, and for the newest if the table has too many runs.
+func (w *writer) collect(ctx context.Context, t *table, all bool) (err error) {
+	for i, c := range t.compactions {
+		if !all && (i < len(t.compactions)-1 || len(w.own().Shares[t.Name].Runs) < c.awaitAt) {
+			continue
+		}
 		select {
-		case <-t.compactions[n-1].done:
+		case <-c.done:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

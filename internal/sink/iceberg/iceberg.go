@@ -63,6 +63,10 @@ type Config struct {
 	// NoTags says that nobody tags or branches the tables, so that a catalog which can lose a tag will do.
 	NoTags bool
 
+	// Deletes is EqualityDeletes or NoDeletes. If it is empty, the tables keep what they have, and new ones get the first.
+	// NoDeletes lets any engine read them. It is off, since each commit then rewrites every table that has changed. See journal/iceberg-without-deletes.md.
+	Deletes string
+
 	// Retain is how long a snapshot and its files are kept after it has been replaced.
 	// A table lists at most MaxSnapshots, but keeps the files of the others as long, for the queries that are reading them.
 	Retain       time.Duration

@@ -148,15 +148,44 @@ func expect(t *testing.T, s *snapshot, want map[string]string) {
 
 func TestEverySnapshotIsTheStateAtItsCheckpoints(t *testing.T) {
 	t.Parallel()
-	const commits = 60
+	commitThroughFaults(t, 60, nil)
+}
+
+// One partition is told once, when both have deletes and compactions. From then on neither needs to be, however often it reconnects.
+func TestNoSnapshotHasDeletesOnceEveryPartitionHasCommittedWithout(t *testing.T) {
+	t.Parallel()
+	var toldAt, checked int
+	shed := map[*hand]bool{}
+	commitThroughFaults(t, 30, func(h *hand, committed bool, current *snapshot) {
+		number := int(current.commit())
+		switch h.d.cfg.Deletes = ""; {
+		case toldAt == 0 && committed && h.last.NoDeletes:
+			toldAt = number
+		case toldAt == 0 && number > 25:
+			h.d.cfg.Deletes = NoDeletes
+		case len(shed) == 2:
+			if checked++; current.Summary["total-delete-files"] != "0" {
+				t.Fatalf("a snapshot has deletes: %v", current.Summary)
+			}
+		case toldAt > 0 && committed && number > toldAt+2 && h.last.NoDeletes && !slices.ContainsFunc(h.own().Shares["kv"].Runs, func(r run) bool { return r.Deletes.Files > 0 }):
+			shed[h] = true
+		}
+	})
+	if checked < 10 {
+		t.Errorf("only %d snapshots were to be without deletes", checked)
+	}
+}
+
+// commitThroughFaults checks each snapshot of two partitions, and then shows it to after, unless that is nil.
+func commitThroughFaults(t *testing.T, commits client.Timestamp, after func(h *hand, committed bool, current *snapshot)) {
 	c, random, faults := startCatalog(t), rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(3, 4))
 	var hands [2]*hand
-	var feeds [2][commits + 1][]client.Change
+	feeds := [2][][]client.Change{make([][]client.Change, commits+1), make([][]client.Change, commits+1)}
 	for p := range hands {
 		hands[p] = c.hand(t, uint32(p), 2)
 		hands[p].d.limits, hands[p].d.cfg.Retain = limits{bufferBytes: 300, fileBytes: 8000, longMergeBytes: 20_000, lastSweep: time.Hour}, 20*time.Millisecond
 		must(t, hands[p].open())
-		for ts := 1; ts <= commits; ts++ {
+		for ts := 1; ts <= int(commits); ts++ {
 			for range 400/(ts*ts) + random.IntN(1+random.IntN(40)) {
 				value := strings.Repeat(fmt.Sprint(1+random.IntN(1e6)), random.IntN(4))
 				feeds[p][ts] = append(feeds[p][ts], put(client.Timestamp(ts), fmt.Sprint(random.IntN(1+random.IntN(900)), "/", p), value))
@@ -189,7 +218,9 @@ func TestEverySnapshotIsTheStateAtItsCheckpoints(t *testing.T) {
 				}
 			}
 		}
-		expect(t, current, want)
+		if expect(t, current, want); after != nil {
+			after(h, err == nil, current)
+		}
 	}
 	if got := c.table().current().Summary[checkpointProperty]; got != fmt.Sprint(commits) {
 		t.Errorf("the last checkpoint is %s", got)

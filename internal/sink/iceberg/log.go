@@ -134,6 +134,7 @@ func (w *writer) append(ctx context.Context, snapshot int64, own func(number uin
 			return err
 		}
 		next := record{Number: w.last.Number + 1, Time: time.Now(), Snapshot: snapshot, Of: w.session.Partition.Of, Columns: w.last.Columns, Partitions: map[uint32]partition{}}
+		next.NoDeletes = w.publishesNoDeletes()
 		w.register(&next)
 		maps.Copy(next.Partitions, w.last.Partitions)
 		next.Partitions[w.session.Partition.Index] = own(next.Number)

@@ -27,6 +27,8 @@ type record struct {
 	// Of is the number of partitions, some of which may not have begun.
 	Of         uint32               `json:"of"`
 	Partitions map[uint32]partition `json:"partitions"`
+	// NoDeletes says that each commit merges the deletes away.
+	NoDeletes bool `json:"no_deletes,omitempty"`
 
 	bytes int64 // Of its file.
 }

@@ -247,7 +247,7 @@ func (w *writer) commit(ctx context.Context, p sink.Progress) error {
 	}
 	snapshot, runs := newSnapshotID(), make([][]run, len(w.tables))
 	for _, t := range w.tables {
-		if err := w.collect(ctx, t); err != nil {
+		if err := w.collect(ctx, t, w.mustShedDeletes(t, p)); err != nil {
 			return err
 		}
 	}
@@ -257,6 +257,14 @@ func (w *writer) commit(ctx context.Context, p sink.Progress) error {
 	})
 	if err != nil {
 		return err
+	}
+	for _, t := range w.tables {
+		if !w.mustShedDeletes(t, p) {
+			continue
+		}
+		if runs[t.Position], err = w.withoutDeletes(ctx, t, runs[t.Position], snapshot); err != nil {
+			return w.explain(ctx, t, err)
+		}
 	}
 	return w.append(ctx, snapshot, func(number uint64) partition {
 		next := partition{Commit: number, Snapshot: snapshot, Progress: p, Shares: map[string]share{}}
