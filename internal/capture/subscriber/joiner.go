@@ -40,6 +40,8 @@ type joiner struct {
 	// hold is a join.Hold, which says what input is worth a wake.
 	hold       atomic.Int32
 	checkpoint atomic.Uint64
+	// idle says that the log is off, and that nothing is left to compare. The frontier then wakes nobody.
+	idle atomic.Bool
 
 	mu         sync.Mutex // Taken before the Subscriber's.
 	core       *join.Core // Nil after a difference.
@@ -78,6 +80,7 @@ func (j *joiner) setModeLocked(mode pb.DecisionLog_Mode) {
 	} else if j.wanted == nil {
 		j.wanted, j.unwant = context.WithCancel(context.Background())
 	}
+	j.idle.Store(false)
 	close(j.switched)
 	j.mode, j.switched = mode, make(chan struct{})
 }
@@ -147,7 +150,7 @@ func (j *joiner) arrived(changes change.Block) {
 
 // resolved follows each frame's effect on the frontier.
 func (j *joiner) resolved(frontierRose bool) {
-	if frontierRose {
+	if frontierRose && !j.idle.Load() {
 		j.nudge()
 	} else {
 		j.nudgeIf(join.HoldGuard)
@@ -215,6 +218,7 @@ func (j *joiner) advance(meter *joinMeter) (step join.Step, _ *join.Difference) 
 	j.feed(func(c *join.Core) (err error) {
 		if step, err = c.Advance(frontierOf{j.sub}, j.mode != pb.DecisionLog_MODE_ON); err == nil {
 			meter.note(c, step, j.mode != pb.DecisionLog_MODE_OFF, time.Now())
+			j.idle.Store(j.mode == pb.DecisionLog_MODE_OFF && step.Frontier > step.Head.Add(join.MaxLead) && c.Bytes() == 0)
 		}
 		return err
 	})
