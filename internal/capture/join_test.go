@@ -166,11 +166,15 @@ func TestADifferenceOutlivesTheProcessAndTakesWhatWasJoinedOutOfTheLog(t *testin
 			s.RunAhead(joinedTo)
 
 			k := start()
-			if err := k.config(s).Differs(&join.Difference{TS: 15, Frontier: 12, Position: joinedTo}, checkpoint); err != nil {
-				t.Fatal(err)
-			}
-			if k.config(s).Decisions != nil || start().config(s).Decisions != nil || !k.alarm.rings() {
-				t.Error("the next subscriber or the next process would join again")
+			for _, ended := range []bool{true, false} {
+				cfg := k.config(s, func(context.Context) bool { return ended })
+				if err := cfg.Differs(t.Context(), &join.Difference{TS: 15, Frontier: 12, Position: joinedTo}, checkpoint); err != nil {
+					t.Fatal(err)
+				}
+				next, restarted := k.config(s, nil).Decisions != nil, start().config(s, nil).Decisions != nil
+				if next != ended || restarted != ended || k.alarm.rings() == ended {
+					t.Errorf("with the timeline ended %t, the next subscriber joins %t, the next process %t, and the alarm rings %t", ended, next, restarted, k.alarm.rings())
+				}
 			}
 			if gapEnd := s.ReadLog(10, 0, make([]byte, 0, 1<<10)).GapEnd; gapEnd != checkpoint {
 				t.Errorf("the log has a gap up to %d, want %d", gapEnd, checkpoint)

@@ -17,12 +17,11 @@ const (
 	maxSampled = time.Minute
 )
 
-// JoinMetrics outlive a Subscriber, so that a difference stays counted.
+// JoinMetrics outlive a Subscriber, as does the process that exports them.
 type JoinMetrics struct {
 	age, frontierAge, lead                         prometheus.Histogram
 	held                                           [join.Holds]prometheus.Counter
 	decisions, lateParts, joined, shed, partFrames prometheus.Counter
-	differences                                    prometheus.Counter
 	bytes                                          prometheus.Gauge
 }
 
@@ -46,7 +45,6 @@ func NewJoinMetrics(r prometheus.Registerer) *JoinMetrics {
 		joined:      counter("changes_total", "Changes that were joined ahead of the frontier. Each is compared with what the stores send."),
 		shed:        counter("shed_total", "Times that the join gave something up for want of memory."),
 		partFrames:  counter("part_frames_total", "Frames of parts received from stores."),
-		differences: counter("differences_total", "Times that the join and the stores disagreed, which turns the join off."),
 		bytes:       with.NewGauge(prometheus.GaugeOpts{Name: prefix + "bytes", Help: "Memory taken by the join."}),
 	}
 	held := with.NewCounterVec(prometheus.CounterOpts{Name: prefix + "held_seconds_total", Help: "Time for which the join waited, by what for."}, []string{"by"})

@@ -28,7 +28,7 @@ type JoinConfig struct {
 	Ahead func(checkpoint timestamp.TS)
 	// Differs is called once if the join and the stores disagree, with the last checkpoint that Ahead was given, or 0.
 	// The join is then off for good. An error ends Run.
-	Differs func(d *join.Difference, checkpoint timestamp.TS) error
+	Differs func(ctx context.Context, d *join.Difference, checkpoint timestamp.TS) error
 	Metrics *JoinMetrics
 }
 
@@ -204,8 +204,7 @@ func (j *joiner) run(ctx context.Context) error {
 		}
 		step, difference := j.advance(&meter)
 		if difference != nil {
-			j.cfg.Metrics.differences.Inc()
-			return j.cfg.Differs(difference, timestamp.TS(j.checkpoint.Load()))
+			return j.cfg.Differs(ctx, difference, timestamp.TS(j.checkpoint.Load()))
 		}
 		if err := j.announce(step); err != nil {
 			return err

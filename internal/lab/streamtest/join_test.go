@@ -80,7 +80,7 @@ func (j *joining) deliver(b change.Block) error {
 	return nil
 }
 
-func (j *joining) differs(d *join.Difference, checkpoint timestamp.TS) error {
+func (j *joining) differs(_ context.Context, d *join.Difference, checkpoint timestamp.TS) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.difference, j.affected = d, checkpoint
