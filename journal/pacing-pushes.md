@@ -44,3 +44,10 @@ stopped within five seconds, and none had turned a commit back. But pushes cost 
 A writer whose slow commits outnumber all others on a store can raise its age to the full second. In a test with no network delay it then held the checkpoint for 1.7 s of the 2 that we promise.
 
 A store keeps a connection to every store that it has ever pushed to. With 400 stores that is about 4,000 goroutines each.
+
+## In step with a large cluster's fences
+
+**Problem.** A push raises a lock's `min_commit_ts` to just behind the fence, so it gains nothing until the next fence has come. In a large cluster fences are far apart, and the least age of a push rises with that.
+The time between two pushes and the leeway behind the fence both followed that least age. So a lock that stayed old held the checkpoint about 265 ms back, in the simulation at the pace of 400 stores. One seed reached 385 ms, where its test allows 300.
+
+**Change.** Both now follow the age that locks are seen to reach, and the next push comes soon after a fence. The checkpoint is then 100 to 160 ms back, and 700 seeds pass. The first push comes no sooner than before.

@@ -1,0 +1,68 @@
+# Why 400 stores collapsed
+
+**Problem.** 400 stores carried 97% of 250,000 commits a second. Then a rack was lost while a control node was away, and they fell to 56,000 and kept falling. Nobody knew why.
+
+**Our wrong guess** was the rack. We suspected repair first, and then elections that feed on themselves.
+
+## How we knew
+
+Two runs of the same build, on 400 stores and 150,000 ranges on shared machines, had the same faults and differed in control's machines.
+
+| | Control's machines were calm | Twelve busy loops ran on each one's eight cores |
+|---|---|---|
+| The oracle is frozen | Lag of 3 to 4 s, and then calm | The same. The loops began 7 s later |
+| Before the rack is lost | All is carried | 70,000 commits a second |
+| After the rack is killed | All is carried | About none, even after the loops had ended |
+
+So the trigger is **an oracle that is short of cores**, and the rack only adds to its work. The second run's counters and profiles showed this chain:
+
+1. The oracle needed about three cores, and got one and a half. Stores went on sending at their usual pace, so the votes that waited grew from 54,000 to 3.7 million. Nothing was shed, since no store was overloaded.
+2. The oracle read the stores' reports so late that 367 seemed down. It made way for a node that was no better off, and there were five more changes.
+3. Each change left every open commit in doubt. That was 1.5 million parts, and later 3.2 million.
+4. To resolve those, all stores asked control where the other parts were. They gave up before the answers came, and asked again. Control spent 23% of its time decoding look-ups, 40% collecting garbage, 12% counting ranges, and **2.5% answering**.
+5. Each store thought that it alone had lost the oracle, and handed over its leaders: 120,000 hand-overs.
+6. Fences were rare, so every peer's echo seemed old. That made 3,000 to 4,800 elections a second, though stores suspected a peer only 2 to 7 times a second.
+7. Parts that waited for their stamps were pushed as if they were old locks, 400 million times in all.
+
+Steps 3 to 7 keep themselves going. That is why the cluster stayed down once the machines were free.
+
+**Why 48 stores did not show it.** The oracle's messages grow with the stores, and were 92,000 a second. A store knows the routes of few of 150,000 ranges, so nearly every part in doubt needs a look-up. And control walked all ranges each second, under the lock that look-ups need.
+
+## What we changed
+
+Every link of the chain is cut, since any one of them could be the trigger another time. The gains are from tests of each part alone, or from the profile of the work that is gone.
+
+| Link | Change | What it gains by itself |
+|---|---|---|
+| 1 | A store has about three messages of votes unanswered, so a slow oracle gets fewer and fuller ones. If even its quickest answers stay over 300 ms, it sheds | See [below](#the-oracle-alone) |
+| 1 | Control reads its records from memory. Any read of etcd waits while its database is synced | The oracle no longer stands still for up to ten syncs a second |
+| 1, 4 | Control lets 2 MiB of garbage gather for each store | Collection, assists and scavenging were 29% of a calm oracle. The cost is 800 MiB with 400 stores |
+| 2 | While a control node is away, the oracle keeps its office through stalls of up to 3 s. No successor could be chosen without it anyway | Such a stall leaves nothing in doubt. A change left 157,000 parts, and made 1.8 million pushes |
+| 2, 4 | Control counts by teams of three stores, and not by ranges | 3% of a calm oracle, and 12% more in the collapse |
+| 4 | A store has one look-up under way, waits up to 10 s for it, and halves the next if it took over 250 ms | Control is asked no faster than it answers |
+| 4 | A client asks for all stores' addresses once a second at most, and hedges less while all control nodes are slow | Each writer made 15 calls a second for each dead store, or about 10,000 a second in all |
+| 5 | A store without fences hands over only if half of its peers have them | No hand-over in the test of an oracle that is slow for all |
+| 6 | An echo must be late by the store's own clock too | No election in the test of rare fences |
+| 6 | Elections for stalls have a budget, as described below | Without it, 19 of a test's 20 stalls brought elections |
+| 7 | A part that waits for its stamp is not pushed by its own store | 7 to 10 million pushes a second. These were probably also the 4.6 pushes for each commit of a surge |
+
+Repair was not in the chain. It now yields all the same: snapshots slow down while commits wait, and few moves begin while the oracle sheds. No run has yet shown what that gains, since the stores at size held almost no data.
+
+**Telling a stall from a death.** Only time can. But a peer that returns soon after its leaders were deposed shows that the alarm was false. A store may have three false alarms, and one more every 5 s. Beyond that it waits a full second before any election.
+The cost is that a real death amid many stalls is noticed after a second, and not after 200 to 500 ms.
+
+## What failed
+
+- **Taking turns at control before a look-up is decoded.** A sender that stalls in the middle of its request would hold the turn. Pacing in the stores needs no such queue.
+- **Judging peers only since the store's own fences lapsed.** Stores still handed over, since a slow oracle's fences reach them at different times.
+- **A budget of keys a second for look-ups,** which we had before. It was right for a healthy control, and far too much for a starved one.
+
+## Timestamps that ran ahead
+
+In the first collapse, timestamps ran 8 s ahead of the clock. **We did not reproduce that.** We found one way for it: a starved node read its peers' hellos late, and took their old times for the present, which set its median clock back.
+That is fixed. We do not know that it was the cause.
+
+## What is open
+
+- The oracle sheds by the delays that stores report, even if load is not their cause. Under injected stalls on 48 stores, its limit stayed at the floor.
+- An oracle behind a slow link of its own stays in office. With 150 ms each way, six stores committed a tenth of their load.
