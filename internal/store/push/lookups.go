@@ -43,7 +43,7 @@ func (p *Pusher) locate(work *Work) {
 	sought := map[string]bool{} // A question is repeated while it waits.
 	for len(p.unrouted) > 0 && len(sought) < p.keysAtOnce {
 		e := p.unrouted[0]
-		p.unrouted[0], p.unrouted = nil, p.unrouted[1:]
+		e.unrouted, p.unrouted[0], p.unrouted = false, nil, p.unrouted[1:]
 		if p.route(e) { // The last answer has had its range too.
 			continue
 		}
