@@ -34,7 +34,7 @@ Every link of the chain is cut, since any one of them could be the trigger anoth
 
 | Link | Change | What it gains by itself |
 |---|---|---|
-| 1 | A store has about three messages of votes unanswered, so a slow oracle gets fewer and fuller ones. If even its quickest answers stay over 300 ms, it sheds | See [below](#the-oracle-alone) |
+| 1 | A store has about three messages of votes unanswered, so a slow oracle gets fewer and fuller ones. If even its quickest answers stay over 300 ms, it sheds | The votes that wait stay bounded in the test of a slow oracle |
 | 1 | Control reads its records from memory. Any read of etcd waits while its database is synced | The oracle no longer stands still for up to ten syncs a second |
 | 1, 4 | Control lets 2 MiB of garbage gather for each store | Collection, assists and scavenging were 29% of a calm oracle. The cost is 800 MiB with 400 stores |
 | 2 | While a control node is away, the oracle keeps its office through stalls of up to 3 s. No successor could be chosen without it anyway | Such a stall leaves nothing in doubt. A change left 157,000 parts, and made 1.8 million pushes |
