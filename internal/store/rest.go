@@ -14,17 +14,37 @@ const (
 	busyShare, busyPeriod = 5, 250 * time.Millisecond
 )
 
+// awaitOwnSync lets a turn of the cadence acknowledge the entries that it has just written, which would otherwise wait for
+// a whole period. It waits for at most half of one, and not at all for a disk that is usually slower. It returns for how long.
+func (s *store) awaitOwnSync() time.Duration {
+	limit := periodFor(int(s.clusterSize.Load())) / 2
+	if !s.receiver.Sparse || s.ctx.Err() != nil || s.syncDelay.get() > limit || !s.host.BeginSync() {
+		return 0
+	}
+	began, late := time.Now(), time.NewTimer(limit)
+	defer late.Stop()
+	for s.host.Syncing() && s.ctx.Err() == nil {
+		select {
+		case input := <-s.inbox:
+			input()
+		case <-late.C:
+			return time.Since(began)
+		}
+	}
+	return time.Since(began)
+}
+
 // rest ends a turn, and waits for as long as the pacer or the cadence says.
 //
 // A loop that has time to rest polls for its peers' frames, which then wake nobody. It goes on
 // taking turns for that, until one sends nothing or, if it is busy, until the peers fall silent.
 // A loop that is short of time leaves the reading to other cores.
 // Requests that the turn has left over do not wait for the cadence.
-func (s *store) rest(began time.Time, busy, leftOver bool) {
+func (s *store) rest(began time.Time, waited time.Duration, busy, leftOver bool) {
 	now := time.Now()
 	s.pacer.setThrifty(s.thrifty.Load())
 	worked, sleep := now.Sub(began), s.pacer.sleep
-	owed, sent := s.pacer.endTurn(now, worked)
+	owed, sent := s.pacer.endTurn(now, worked-waited)
 	period := periodFor(int(s.clusterSize.Load()))
 	s.receiver.Sparse = s.cadence.endTurn(now, period, sent)
 	if s.receiver.Sparse && !leftOver {
