@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"runtime"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
@@ -67,10 +68,24 @@ func (c *conn) readInTurn(p []byte) (int, error) {
 		return c.read(p[:min(len(p), c.intake.reader.left+turnBytes)])
 	}
 	n, err := c.read(p[:min(len(p), turnBytes)])
-	if !c.limiter.turns.take(c.serving, n) {
+	if !c.takeTurn(n) {
 		return 0, net.ErrClosed
 	}
 	return n, err
+}
+
+func (c *conn) takeTurn(bytes int) bool {
+	began := time.Now()
+	defer func() { c.request.waited.Add(int64(time.Since(began))) }()
+	return c.limiter.turns.take(c.serving, bytes)
+}
+
+// Waited returns how long the HTTP request that ctx belongs to has waited for its turns. That is long only if the node is short of CPU.
+func Waited(ctx context.Context) time.Duration {
+	if c := connOf(ctx); c != nil {
+		return time.Duration(c.request.waited.Load())
+	}
+	return 0
 }
 
 func (c *conn) countsFrames() bool { return c.intake != nil && !c.limiter.chargesMessages }

@@ -49,6 +49,7 @@ type Gateway struct {
 	leaderless              Leaderless
 
 	commits, reads *window.Window
+	backlog        backlog
 
 	connecting *semaphore.Weighted // Guards db.
 	db         *kv.DB
@@ -84,6 +85,9 @@ func (g *Gateway) Close() {
 // bounded gives a handler its share of time and memory.
 func (g *Gateway) bounded(handle func(http.ResponseWriter, *http.Request, *place) error) func(http.ResponseWriter, *http.Request) error {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		if g.backlog.refuses(node.Waited(r.Context()), time.Now()) {
+			return errOverloaded
+		}
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
 		r = r.WithContext(ctx)
