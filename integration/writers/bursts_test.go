@@ -46,7 +46,7 @@ func TestLosersThatNoLongerWantTheKeyDoNotGiveUpInLine(t *testing.T) {
 	}
 }
 
-func TestFewOfJavasTransactionsBeginAtOnce(t *testing.T) {
+func TestJavasTransactionsShareOneRequestForTimestamps(t *testing.T) {
 	t.Parallel()
 	l := startLab(t, kv.Sequenced, cluster.Config{Captures: 1})
 	do := l.drive(outside.Java("tikv", "Calls", "sessionless", strings.Join(l.ControlAddrs(), ",")), 600)
@@ -55,7 +55,7 @@ func TestFewOfJavasTransactionsBeginAtOnce(t *testing.T) {
 		n.Pause()
 		defer n.Resume()
 	}
-	if asking, err := do("starting", "100", "16"); asking != "16" {
-		t.Errorf("%q transactions are asking control for a timestamp, want 16: %v", asking, err)
+	if asking, err := do("starting", "100", "1"); asking != "1" {
+		t.Errorf("%q threads are asking control for a timestamp, want 1: %v", asking, err)
 	}
 }

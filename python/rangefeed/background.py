@@ -10,12 +10,15 @@ import logging
 import os
 import queue
 import selectors
+import time
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from .resolver import addresses_of
 
 T = TypeVar("T")
+
+_WAKING_SECONDS = 0.002
 
 
 def start(job: Callable[[], T], results: "queue.SimpleQueue[tuple[T] | BaseException]") -> None:
@@ -83,6 +86,8 @@ class Loop:
     def __init__(self) -> None:
         self._loop = _EventLoop()
         self._tasks: set[asyncio.Task[object]] = set()
+        self._posted: collections.deque[Callable[[], object]] = collections.deque()
+        self._woken_until = 0.0
         self._threaded = _start_thread(self._loop.run_forever)
 
     @staticmethod
@@ -99,18 +104,39 @@ class Loop:
     def soon(self, job: Callable[[], object]) -> None:
         self._loop.call_soon_threadsafe(job)
 
+    def post(self, job: Callable[[], object]) -> None:
+        """Is soon(), but wakes the loop once for many jobs. That it has been woken is believed only briefly, since a signal may have prevented it."""
+        self._posted.append(job)
+        if (now := time.monotonic()) >= self._woken_until:
+            self._woken_until = now + _WAKING_SECONDS
+            self.soon(self._run_posted)
+
+    def _run_posted(self) -> None:
+        self._woken_until = 0
+        while self._posted:
+            self._posted.popleft()()
+
+    def begin(self, job: Coroutine[object, object, T]) -> "asyncio.Task[T]":
+        """Only the loop may call it."""
+        self._tasks.add(task := self._loop.create_task(job))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    def take(self, answers: "queue.SimpleQueue[T]", seconds: float) -> T:
+        """Returns what a posted job puts into the queue, or raises queue.Empty."""
+        if self._threaded:
+            return answers.get(timeout=max(seconds, 0))
+        until = time.monotonic() + seconds
+        while answers.empty() and time.monotonic() < until:
+            self._loop.run_until_complete(asyncio.sleep(_WAKING_SECONDS))
+        return answers.get_nowait()
+
     def run(self, job: Callable[[], Coroutine[object, object, T]], seconds: float) -> T:
         """Returns the job's result, or raises queue.Empty and lets it run on."""
         if not self._threaded:
             return self._loop.run_until_complete(job())
         done: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
-
-        def begin() -> None:
-            self._tasks.add(task := self._loop.create_task(job()))
-            task.add_done_callback(self._tasks.discard)
-            task.add_done_callback(done.put)
-
-        self.soon(begin)
+        self.soon(lambda: self.begin(job()).add_done_callback(done.put))
         return done.get(timeout=seconds).result()
 
 

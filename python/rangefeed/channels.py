@@ -5,6 +5,7 @@ import contextlib
 import queue
 import ssl
 import sys
+import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -12,7 +13,6 @@ try:
     from grpclib import GRPCError, Status
     from grpclib.client import Channel, UnaryUnaryMethod
     from grpclib.encoding.base import CodecBase
-    from grpclib.metadata import Deadline
 except ImportError as missing:
     raise ImportError("the writer needs grpclib: install this package as rangefeed[writer]") from missing
 
@@ -69,9 +69,9 @@ class Channels:
         self._open: dict[tuple[Loop, str], _Channel] = {}
 
     def call(self, address: str, method: str, request: bytes, seconds: float) -> bytes:
-        deadline = Deadline.from_timeout(seconds)
+        deadline = time.monotonic() + seconds
         try:
-            return Loop.here().run(lambda: self._call(address, method, request, deadline), seconds + _SLACK_SECONDS)
+            return Loop.here().run(lambda: self.call_on_loop(address, method, request, deadline), seconds + _SLACK_SECONDS)
         except queue.Empty:
             raise Unanswered(f"{address}: the writer's own thread has not answered", late=False) from None
 
@@ -80,13 +80,13 @@ class Channels:
         for channel in list(channels.values()):
             channel.close_soon()
 
-    async def _call(self, address: str, method: str, request: bytes, deadline: Deadline) -> bytes:
+    async def call_on_loop(self, address: str, method: str, request: bytes, until: float) -> bytes:
         name = Loop.here(), address
         channel = self._open.get(name) or self._open.setdefault(name, self._dial(address))
         channel.calls += 1
         try:
             # On the wire a stream of one request and one reply, as for a timestamp, is a unary call.
-            return await UnaryUnaryMethod(channel, method, bytes, bytes)(request, timeout=deadline.time_remaining())
+            return await UnaryUnaryMethod(channel, method, bytes, bytes)(request, timeout=max(until - time.monotonic(), 0))
         except (Exception, asyncio.CancelledError) as failure:  # However a connection fails, the request may have arrived.
             status, why = (failure.status, failure.message) if isinstance(failure, GRPCError) else (None, str(failure))
             if status in _FINAL:
@@ -94,7 +94,7 @@ class Channels:
             # A new channel dials afresh, and with renewed certificates. Other calls may still be using this one.
             if self._open.get(name) is channel:
                 self._open.pop(name, None)
-            late = status is Status.DEADLINE_EXCEEDED or not deadline.time_remaining()
+            late = status is Status.DEADLINE_EXCEEDED or time.monotonic() >= until
             raise Unanswered(f"{address}: {why or type(failure).__name__}", late) from None
         finally:
             channel.calls -= 1

@@ -89,3 +89,10 @@ def refusal(error: dict[str, Any]) -> Refused:
     if error["code"] == "deletions_differ":
         return DeletionsDiffer(error["message"], int(error["deletions"]))
     return Refused(error["code"], error["message"])
+
+
+class Overloaded(Unavailable):
+    """A writer has refused a call before sending it, so nothing was written. It is better dropped or put off than made again at once."""
+
+    def __init__(self) -> None:
+        super().__init__("the cluster or this writer is overloaded, so the call was not sent and nothing was written")

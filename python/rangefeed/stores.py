@@ -2,20 +2,29 @@
 
 import bisect
 import contextlib
+import operator
 import queue
 import random
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from .background import start
 from .channels import Channels, Unanswered, host_and_port
 from .errors import Refused, Unavailable
+from .lines import ANSWERED, BATCH_GET, COMMITTED, FORGOTTEN, GET, MAX_REQUEST_BYTES, NO_CALL, PART, UNKNOWN, Lines, Reply, Ticket
 from .owner import new_owner
+from .stamps import Stamps
 from .wire import Field, Message, decode_key, encode_key, pack
 
+if TYPE_CHECKING:
+    from .part import Part
+
+_READS = {"KvGet": GET, "KvBatchGet": BATCH_GET}
+"""These go by the commit call, which is cheaper. A scan's pages would hold up the commits behind them."""
+_START = operator.attrgetter("start")
 _CONTROL_SECONDS = 3.0
 """Control answers within this, even amid an election."""
 _STORE_SECONDS = 2.0
@@ -93,7 +102,7 @@ class Stores:
         for address in control:
             host_and_port(address)
         directory = None if certs is None else Path(certs)
-        self._channels = Channels(directory)
+        self._channels, self._lines, self._stamps = Channels(directory), Lines(directory), Stamps()
         # Sorted, and without overlaps. It is only ever replaced, so it needs no lock that a signal or a fork could leave held.
         self._places: list[Place] = []
         self._preferred = 0
@@ -103,10 +112,20 @@ class Stores:
 
     def close(self) -> None:
         self._channels.close()
+        self._lines.close()
 
-    def timestamp(self, patience: Patience, count: int = 1) -> int:
-        """Returns the first of some consecutive timestamps."""
-        last = self._ask_control("Tso", [(2, count)], 3, patience).message(3)
+    def timestamp(self, patience: Patience, count: int = 1, *, admitted: bool = False) -> int:
+        """Returns the first of some consecutive timestamps. For those that are `admitted` to begin a commit, it may raise Overloaded."""
+        return self._stamps.take(self._ask_oracle, count, patience.left(), admitted=admitted)
+
+    async def _ask_oracle(self, count: int) -> int:
+        at, until = self._preferred, time.monotonic() + _CONTROL_SECONDS
+        try:
+            reply = await self._channels.call_on_loop(self._control[at], "/pdpb.PD/Tso", self._for_control([(2, count)]), until)
+            last = self._checked(at, "Tso", Message(reply), 3).message(3)
+        except Unanswered:
+            self._preferred = (at + 1) % len(self._control)
+            raise
         return (last.number(1) << _LOGICAL_BITS | last.number(2)) - count + 1
 
     def sequenced(self) -> bool:
@@ -118,25 +137,59 @@ class Stores:
             self._advice_due = time.monotonic() + _ADVICE_SECONDS
         return self._sequenced
 
-    def by_range(self, keys: list[bytes], patience: Patience) -> Iterator[list[bytes]]:
+    def by_range(self, keys: list[bytes], patience: Patience) -> Iterator[tuple[Place, list[bytes]]]:
         """Cuts sorted keys at the boundaries of ranges, as they were last known."""
         first = 0
         while first < len(keys):
-            bound = self._locate(keys[first], patience).end
-            end = bisect.bisect_left(keys, bound, first + 1) if bound else len(keys)
-            yield keys[first:end]
+            place = self._locate(keys[first], patience)
+            end = bisect.bisect_left(keys, place.end, first + 1) if place.end else len(keys)
+            yield place, keys[first:end]
             first = end
 
     def call(
         self, method: str, key: bytes, fields: Callable[[Place], Iterable[Field]], patience: Patience, passing: Iterable[int] = ()
     ) -> tuple[Place, Message]:
         """Repeats a request until the leader of key's range answers it. The store asks about the transactions in `passing`."""
+
+        def once(place: Place, seconds: float) -> Message:
+            request = pack([(1, place.context + pack((13, txn) for txn in passing)), *fields(place)])
+            seconds += len(request) / (1 << 20)
+            if method in _READS and len(request) <= MAX_REQUEST_BYTES and (tickets := self.post([(place, _READS[method], request)])):
+                if reply := _message_of(tickets[0].result(seconds)):
+                    return reply
+            return self._send(place.address, "/tikvpb.Tikv/" + method, request, seconds)
+
+        return self._repeat(key, once, patience)
+
+    def post(self, requests: Sequence[tuple[Place, int, bytes]], shared: "queue.SimpleQueue[Reply | Unanswered] | None" = None) -> list[Ticket]:
+        """Sends requests by the commit call, without waiting. It sends none if one of their stores lacks that."""
+        if not all(self._lines.offered_by(place.address) for place, _, _ in requests):
+            return []
+        tickets = [Ticket(place.address, kind, body, shared) for place, kind, body in requests]
+        self._lines.send(tickets)
+        return tickets
+
+    def call_part(self, part: "Part", patience: Patience, sent: tuple[Place, Ticket] | None) -> Message:
+        """Is call() for a part, whose first copy may have been `sent` already."""
+        first = [sent[1]] if sent else []
+
+        def once(place: Place, seconds: float) -> Message:
+            if not first:
+                part.fit(place)
+            seconds += part.size / (1 << 20)
+            tickets = [first.pop()] if first else self.post([(place, PART, part.body(place))])
+            if tickets and (reply := _message_of(tickets[0].result(seconds))):
+                return reply
+            return self._send(place.address, "/tikvpb.Tikv/KvPrewrite", pack([(1, place.context), *part.fields()]), seconds)
+
+        return self._repeat(part.anchor, once, patience, sent[0] if sent else None)[1]
+
+    def _repeat(self, key: bytes, once: Callable[[Place, float], Message], patience: Patience, first: Place | None = None) -> tuple[Place, Message]:
         seconds, failed, since = _STORE_SECONDS, None, 0.0
         while True:
-            place = self._locate(key, patience)
-            request = pack([(1, place.context + pack((13, txn) for txn in passing)), *fields(place)])
+            place, first = first or self._locate(key, patience), None
             try:
-                reply = self._send(place.address, "/tikvpb.Tikv/" + method, request, seconds + len(request) / (1 << 20))
+                reply = once(place, seconds)
                 if not reply.has(1):
                     return place, reply
                 why = f"{place.address}: {reply.message(1).message(6).text(1) or reply.message(1).text(1)}"
@@ -155,7 +208,7 @@ class Stores:
 
     def _locate(self, key: bytes, patience: Patience) -> Place:
         places = self._places
-        at = bisect.bisect_right(places, key, key=lambda place: place.start)
+        at = bisect.bisect_right(places, key, key=_START)
         if at > 0 and places[at - 1].reaches(key):
             return places[at - 1]
         found = self._ask_control("GetRegion", [(2, encode_key(key))], 2, patience)
@@ -164,7 +217,7 @@ class Stores:
         context = pack([(1, region.number(1)), (2, region.string(4)), (3, found.string(3)), *self._owner, (35, self._cluster)])
         place = Place(decode_key(region.string(2)), decode_key(region.string(3)), context, store.text(2), source)
         places = [other for other in self._places if not (other.reaches(place.start) and place.reaches(other.start))]
-        bisect.insort(places, place, key=lambda place: place.start)
+        bisect.insort(places, place, key=_START)
         self._places = places
         return place
 
@@ -172,18 +225,36 @@ class Stores:
         """Goes round the nodes until a reply has the wanted field. A node that is cut off gives no timestamps, and so is left."""
         while True:
             at = self._preferred
-            request = pack([(1, pack([(1, self._cluster)])), *fields])
             try:
-                reply = self._send(self._control[at], "/pdpb.PD/" + method, request, _CONTROL_SECONDS)
-                cluster = reply.message(1).number(1)
-                self._cluster = self._cluster or cluster
-                if reply.has(wanted) and cluster == self._cluster:
-                    return reply
-                why = f"{self._control[at]} has no answer to {method} yet"
+                return self._checked(at, method, self._send(self._control[at], "/pdpb.PD/" + method, self._for_control(fields), _CONTROL_SECONDS), wanted)
             except Unanswered as failure:
                 why = str(failure)
             self._preferred = (at + 1) % len(self._control)
             patience.wait(why)
 
+    def _for_control(self, fields: list[Field]) -> bytes:
+        return pack([(1, pack([(1, self._cluster)])), *fields])
+
+    def _checked(self, at: int, method: str, reply: Message, wanted: int) -> Message:
+        cluster = reply.message(1).number(1)
+        self._cluster = self._cluster or cluster
+        if not reply.has(wanted) or cluster != self._cluster:
+            raise Unanswered(f"{self._control[at]} has no answer to {method} yet", late=False)
+        return reply
+
     def _send(self, address: str, method: str, request: bytes, seconds: float) -> Message:
         return Message(self._channels.call(address, method, request, seconds))
+
+
+def _message_of(reply: Reply) -> Message | None:
+    """Returns TiKV's response with its outcome, or None if the request was not sent since its store lacks the commit call."""
+    outcome, body = reply
+    if outcome == NO_CALL:
+        return None
+    if outcome == UNKNOWN or outcome > ANSWERED:
+        raise Unanswered("the store does not know the outcome yet", late=False)
+    message = Message(pack([(4, int.from_bytes(body, "big"))]) if outcome == COMMITTED else body)
+    if outcome == FORGOTTEN:
+        raise Refused("outcome_unknown", message.message(1).text(1))
+    message.outcome = outcome
+    return message

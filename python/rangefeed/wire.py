@@ -39,6 +39,9 @@ def mutation(key: bytes, value: bytes | None) -> bytes:
 class Message:
     """A decoded message. A field that is absent reads as zero or as empty."""
 
+    outcome: int | None = None
+    """That of the commit call, if the message has come by that."""
+
     def __init__(self, data: bytes) -> None:
         self._numbers: dict[int, int] = {}
         self._strings: dict[int, list[bytes]] = {}

@@ -14,12 +14,13 @@ from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Se
 from pathlib import Path
 from typing import TypeVar
 
-from .errors import Error, Refused, Unavailable
-from .gate import Gate
-from .losers import Losers
+from .errors import Error, Overloaded, Refused, Unavailable
+from .losers import Losers, Turn
 from .one_call import BLIND, OneCall
 from .outcomes import COMMIT_TS_EXPIRED, LOCKED, RETRYABLE, Aborted, Unknown, aborted_by, describe, refused_with
+from .stamps import is_shed
 from .stores import Patience, Place, Stores, at_once
+from .window import Window
 from .wire import Field, Message, mutation
 
 __all__ = ["Aborted", "Database", "Snapshot", "Transaction", "Unknown"]
@@ -33,9 +34,8 @@ _LIFE_SECONDS = 10
 _HEARTBEAT_SECONDS = 1
 _TIDYING_SECONDS = 2
 """How long to try to end locks. The stores end whatever is left."""
-_STARTING, _START_SECONDS = 16, 3.0
-"""So many transactions may be taking their start timestamps, each for so long. Once thousands share a process, all their requests
-time out. In a busy one this step is as slow as any other, so few are under way. Those that wait for a dead range hold up no others."""
+_SHED_SECONDS = 0.5
+"""A two-phase commit that was shed is refused after this long, so that its program does not come straight back."""
 
 _Key = TypeVar("_Key", bound=bytes | str)
 
@@ -87,11 +87,11 @@ class Database:
     def __init__(self, control: Sequence[str], *, certs: str | Path | None = None, give_up_after: float = 30) -> None:
         self._stores = Stores(control, certs)
         self._seconds = give_up_after
-        self._starts, self._losers = Gate(_STARTING, _START_SECONDS), Losers()
+        self._window, self._losers = Window(give_up_after), Losers()
 
     def now(self) -> int:
         """Returns a timestamp above that of every commit that has returned."""
-        return self._start(1)
+        return self._stores.timestamp(Patience(self._seconds))
 
     def begin(self) -> "Transaction":
         turn, began = self._losers.await_turn_if_lost(self._seconds), time.monotonic()
@@ -101,8 +101,13 @@ class Database:
             if turn:
                 turn.end(written)
 
-        txn = self._begin(blind=False)
-        txn._ended = ended
+        # Nothing says when a transaction is abandoned, so it has a place only for this step, and another for its commit.
+        place = self._window.enter()
+        try:
+            txn = self._begin(blind=False, admitted=False)  # It may only read.
+        finally:
+            place.leave()
+        txn._ended, txn._window = ended, self._window
         return txn
 
     def update(self, work: Callable[["Transaction"], object]) -> int:
@@ -126,19 +131,28 @@ class Database:
         """Returns the present values of those keys that have one, all as of one timestamp."""
         return self.snapshot().batch_get(keys)
 
-    def _start(self, timestamps: int) -> int:
-        patience = Patience(self._seconds)
-        overdue = Unavailable(f"gave up after {self._seconds:g} s: earlier transactions of this process were still waiting to begin")
-        return self._starts.let_in(lambda: self._stores.timestamp(patience, timestamps), self._seconds, overdue)
-
-    def _begin(self, *, blind: bool) -> "Transaction":
+    def _begin(self, *, blind: bool, admitted: bool) -> "Transaction":
         # The second timestamp names a sequenced commit, which leaves the first for a two-phase one if that fails.
-        ts = self._start(2)
+        ts = self._stores.timestamp(Patience(self._seconds), 2, admitted=admitted)
         return Transaction(self._stores, ts, self._seconds, spare=ts + 1, blind=blind)
+
+    def _attempt(self, work: Callable[["Transaction"], object], turn: Turn | None, *, blind: bool, again: bool) -> int | Aborted:
+        place, txn, succeeded = self._window.enter(ahead=again), None, None
+        try:
+            outcome = _attempt(work, txn := self._begin(blind=blind, admitted=True))
+            succeeded = _success_of(outcome)
+            return outcome
+        except (Overloaded, Unknown):
+            succeeded = False
+            raise
+        finally:
+            place.leave(succeeded)
+            if turn and txn:
+                turn.end(txn._writes)
 
     def _retry(self, work: Callable[["Transaction"], object], *, blind: bool) -> int:
         patience = Patience(self._seconds)
-        outcome = _attempt(work, self._begin(blind=blind))
+        outcome = self._attempt(work, None, blind=blind, again=False)
         while isinstance(outcome, Aborted):
             if not outcome.retryable:
                 raise outcome
@@ -147,12 +161,7 @@ class Database:
             except Unavailable as failure:
                 raise aborted_by(failure) from outcome
             turn = self._losers.await_turn(outcome._lost_on, patience.left()) if outcome._lost_on else None
-            txn = self._begin(blind=blind)
-            try:
-                outcome = _attempt(work, txn)
-            finally:
-                if turn:
-                    turn.end(txn._writes)
+            outcome = self._attempt(work, turn, blind=blind, again=True)
         return outcome
 
     def snapshot(self, ts: int | None = None) -> "Snapshot":
@@ -166,6 +175,11 @@ class Database:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _success_of(outcome: int | Aborted) -> bool | None:
+    """Returns what an outcome tells a window. A conflict says nothing about the load."""
+    return True if isinstance(outcome, int) else False if outcome.retryable and not outcome._lost_on else None
 
 
 def _attempt(work: Callable[["Transaction"], object], txn: "Transaction") -> int | Aborted:
@@ -203,7 +217,7 @@ class Snapshot:
         if isinstance(keys, bytes | str):
             raise TypeError("batch_get takes a list of keys, not one key")
         raw = {key: _bytes(key) for key in keys}
-        groups = list(self._stores.by_range(sorted({key for key in raw.values() if key not in self._writes}), Patience(self._seconds)))
+        groups = [group for _, group in self._stores.by_range(sorted({key for key in raw.values() if key not in self._writes}), Patience(self._seconds))]
         stored: dict[bytes, bytes] = {}
         for first in range(0, len(groups), _RANGES_READ_AT_ONCE):
             for rows in at_once([functools.partial(self._get_all, group) for group in groups[first : first + _RANGES_READ_AT_ONCE]]):
@@ -283,6 +297,7 @@ class Transaction(Snapshot):
         self._lock = threading.RLock()  # A call that its caller has given up, as asyncio does at a deadline, runs on in its thread.
         self._committing, self._process = False, os.getpid()
         self._ended: Callable[[Container[bytes], int | Aborted], None] = lambda written, outcome: None
+        self._window: Window | None = None  # That in which its commit needs a place.
 
     def _turn(self) -> "threading.RLock":
         if os.getpid() != self._process:  # Two processes would send different writes under one name, and be told of one commit.
@@ -324,7 +339,7 @@ class Transaction(Snapshot):
             self._keys = sorted(self._writes)
         if self._outcome is None:
             try:
-                self._outcome = self._send(self._keys) if self._keys else self.ts
+                self._outcome = self._send_in_turn(self._keys) if self._keys else self.ts
             except Aborted as abort:
                 self._outcome = abort
             self._tidy(self._keys)
@@ -332,6 +347,24 @@ class Transaction(Snapshot):
         if isinstance(self._outcome, Aborted):
             raise self._outcome
         return self._outcome
+
+    def _send_in_turn(self, keys: list[bytes]) -> int:
+        if self._window is None or self._sent or self._one_call.in_doubt:
+            return self._send(keys)
+        try:
+            place = self._window.enter(ahead=True)
+        except Overloaded as refusal:
+            raise aborted_by(refusal) from refusal
+        succeeded: bool | None = False
+        try:
+            ts = self._send(keys)
+            succeeded = True
+            return ts
+        except Aborted as abort:
+            succeeded = _success_of(abort)
+            raise
+        finally:
+            place.leave(succeeded)
 
     def _send(self, keys: list[bytes]) -> int:
         """Commits as the cluster says, unless an earlier call has left one protocol unfinished."""
@@ -344,6 +377,9 @@ class Transaction(Snapshot):
 
     def _prepare(self, keys: list[bytes]) -> None:
         """Locks the keys. No commit has been sent, so any failure is an abort."""
+        if is_shed(self.ts):
+            time.sleep(min(_SHED_SECONDS, max(self._seconds, 0)))
+            raise aborted_by(Overloaded())
         try:
             done = 0
             while done < len(keys):

@@ -1,10 +1,12 @@
 """Sequenced commits, against nodes that answer from a script."""
 
+import contextlib
 import itertools
 import pickle
 import unittest
+from unittest import mock
 
-from rangefeed import Refused
+from rangefeed import Refused, one_call
 from rangefeed.channels import Unanswered
 from rangefeed.stores import Place
 from rangefeed.wire import Message, pack
@@ -37,7 +39,12 @@ class Scripted(Database):
         self.calls: list[str] = []
         self.reads: set[int] = set()
         self.boundaries = itertools.repeat(b"m")
-        self._stores._send, self._stores._locate = self.send, self.locate
+        self._stores._send, self._stores._locate, self._stores.timestamp = self.send, self.locate, self.timestamp
+        self._stores._lines.offered_by = lambda _: False
+
+    def timestamp(self, _: object, count: int = 1, admitted: bool = False) -> int:
+        self.last += count
+        return self.last - count + 1
 
     def locate(self, key: bytes, _: object) -> Place:
         boundary = next(self.boundaries)
@@ -45,9 +52,6 @@ class Scripted(Database):
 
     def send(self, address: str, method: str, data: bytes, _: float) -> Message:
         request = Message(data)
-        if method.endswith("Tso"):
-            self.last += request.number(2)
-            return Message(pack([(3, pack([(2, self.last)]))]))
         if method.endswith("LoadGlobalConfig"):
             return Message(pack([(1, pack([(1, b"commit"), (2, self.protocol)]))]))
         if not request.number(14):
@@ -102,23 +106,37 @@ class OneCall(unittest.TestCase):
         self.assertEqual(db.writing("a", "z").commit(), 500)
         self.assertEqual(db.calls[:2], ["cancel 101", "part 102"])
 
-    def test_two_phases_follow_five_drops_under_the_timestamp_of_the_reads(self) -> None:
-        db = Scripted(left=[DROPPED] * 5)
-        self.assertEqual((db.writing("a").commit(), db.calls[5:]), (106, ["Prewrite 100", "Commit 106"]))
+    def test_two_phases_follow_only_lasting_drops_or_five_of_a_bulky_transaction(self) -> None:
+        with mock.patch.object(one_call, "_SETBACK_SECONDS", 0):
+            db = Scripted(left=[DROPPED] * 5)
+            self.assertEqual((db.writing("a").commit(), db.calls[5:]), (106, ["Prewrite 100", "Commit 106"]))
+        self.assertEqual(Scripted(left=[DROPPED, NOT_TAKEN] * 3 + [COMMITTED]).writing("a").commit(), 500)
+        bulky = dict.fromkeys("az", "v" * 100_000)
+        self.assertEqual(Scripted(left=[DROPPED] * 5, right=[DROPPED] * 5).write(bulky), 106)
+
+    def test_a_start_that_is_shed_is_never_sent(self) -> None:
+        for protocol in b"sequenced", b"two-phase":
+            db = Scripted(protocol, left=[COMMITTED])
+            db.last = 1 << 17
+            txn, db.last = db.writing("a"), 1 << 18
+            with contextlib.suppress(Aborted):
+                txn.commit()
+            self.assertEqual(db.calls, [f"part {(1 << 18) + 1}"] if protocol == b"sequenced" else [])
 
     def test_drops_for_other_writers_do_not_lead_to_two_phases(self) -> None:
         db = Scripted(left=[CONTENDED] * 6 + [COMMITTED], right=[DROPPED] * 6 + [COMMITTED])
-        self.assertEqual(db.write({"a": "v", "z": "v"}), 500)
+        with mock.patch.object(one_call, "_SETBACK_SECONDS", 0):
+            self.assertEqual(db.write({"a": "v", "z": "v"}), 500)
 
     def test_the_cluster_and_the_limits_choose_the_protocol(self) -> None:
         for protocol, writes, first in [
             (b"two-phase", {"a": ""}, "Prewrite 100"),
-            (b"sequenced", {f"a{i}": "" for i in range(512)}, "part 101"),
-            (b"sequenced", {f"a{i}": "" for i in range(513)}, "Prewrite 100"),
+            (b"sequenced", {f"a{i}": "" for i in range(64 * 512)}, "part 101"),
+            (b"sequenced", {f"a{i}": "" for i in range(64 * 512 + 1)}, "Prewrite 100"),
             (b"sequenced", {"a": "x" * ((128 << 10) - 3)}, "part 101"),
             (b"sequenced", {"a": "x" * ((128 << 10) - 2)}, "Prewrite 100"),
         ]:
-            db = Scripted(protocol, left=[COMMITTED])
+            db = Scripted(protocol, left=[COMMITTED] * 64)
             db.write(writes)
             self.assertEqual(db.calls[0], first)
             self.assertLessEqual(db.reads, {2**64 - 1})

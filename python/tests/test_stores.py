@@ -18,7 +18,7 @@ class Routing(unittest.TestCase):
             return Message(pack([(1, pack([(1, b"not the leader")]))]) if address == "old" else b"")
 
         stores = Stores(["cut-off", "sound"], None)
-        stores._send = send
+        stores._send, stores._lines.offered_by = send, lambda _: False
         with mock.patch("rangefeed.stores.time") as clock:
             clock.monotonic.side_effect = (tenths / 10 for tenths in itertools.count())
             place, _ = stores.call("KvGet", b"k", lambda _: [], Patience(30))

@@ -210,7 +210,7 @@ public final class Calls {
       }
     }
     for (; ; Thread.sleep(10)) {
-      long asking = threads.stream().filter(thread -> Arrays.toString(thread.getStackTrace()).contains("Control.timestamps")).count();
+      long asking = Thread.getAllStackTraces().values().stream().filter(stack -> Arrays.toString(stack).contains("Control.timestamps")).count();
       if (asking >= atLeast) {
         return Long.toString(asking);
       }

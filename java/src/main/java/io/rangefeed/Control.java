@@ -117,7 +117,7 @@ final class Control {
         .ifPresentOrElse(peer -> routes.replace(key, route, new Route(route.range, peer)), () -> routes.remove(key, route));
   }
 
-  ManagedChannel store(long id) {
+  String addressOf(long id) {
     String address = stores.get(id);
     if (address == null) {
       address = ask(0, to -> to.getStore(Pdpb.GetStoreRequest.newBuilder().setHeader(header).setStoreId(id).build())).getStore().getAddress();
@@ -127,7 +127,7 @@ final class Control {
       }
       stores.put(id, address);
     }
-    return channel(address);
+    return address;
   }
 
   void forgetStore(long id) {
@@ -177,7 +177,7 @@ final class Control {
     return PDGrpc.newBlockingStub(channel(address)).withDeadlineAfter(ANSWER_MS, TimeUnit.MILLISECONDS);
   }
 
-  private ManagedChannel channel(String address) {
+  ManagedChannel channel(String address) {
     return channels.apply(address);
   }
 }

@@ -34,12 +34,13 @@ public final class Database implements AutoCloseable {
 
   private final Cluster cluster;
   private final Runnable closer;
-  private final Gate gate = new Gate();
+  private final Window window;
   private final Losers losers = new Losers();
 
   private Database(Cluster cluster, Runnable closer) {
     this.cluster = cluster;
     this.closer = closer;
+    window = new Window(cluster.giveUpMs());
   }
 
   /** Connects without TLS. The control nodes are given as host:port, with commas between them. */
@@ -58,7 +59,11 @@ public final class Database implements AutoCloseable {
     Channels channels = new Channels(certs == null ? null : new Certs(certs));
     Control nodes = new Control(addresses, 0, channels::to);
     Owner owner = certs == null ? Owner.NAMELESS : Owner.of(new Certs(certs).chain());
-    Database db = new Database(new Cluster(nodes, owner, Patience.msOf(giveUpAfter)), channels::close);
+    StoreLines lines = new StoreLines(certs == null ? null : new Certs(certs));
+    Database db = new Database(new Cluster(nodes, lines, owner, Patience.msOf(giveUpAfter)), () -> {
+      channels.close();
+      lines.close();
+    });
     try {
       db.now();
     } catch (RuntimeException failure) {
@@ -76,29 +81,32 @@ public final class Database implements AutoCloseable {
       HostMapping hosts = client.getHostMapping();
       List<String> addresses = client.getPdAddrs().stream().map(URI::getAuthority).toList();
       Control nodes = new Control(addresses, client.getClusterId(), address -> channels.getChannel(address, hosts));
-      return new Database(new Cluster(nodes, Owner.of(session.getConf()), GIVE_UP_MS), () -> {});
+      return new Database(new Cluster(nodes, StoreLines.NONE, Owner.of(session.getConf()), GIVE_UP_MS), () -> {});
     });
   }
 
   /** Returns a timestamp above that of every commit that has returned. */
   public long now() {
-    return start(1);
+    return cluster.timestamp();
   }
 
-  private long start(int timestamps) {
-    Patience patience = cluster.patience();
-    return gate.pass(patience, () -> cluster.control().timestamps(timestamps, patience));
-  }
-
+  /** In an overload it waits, and may throw {@link Overloaded}. */
   public Transaction begin() {
     Transaction.Ending ending = losers.awaitTurnIfLost(cluster.patience().leftMs());
-    Transaction txn = begin(Transaction.Kind.READ_WRITE);
-    txn.ending = ending;
-    return txn;
+    // Nothing says when a transaction is abandoned, so it has a place only for this step, and another for its commit.
+    Window.Place place = window.enter(false);
+    try {
+      Transaction txn = begin(Transaction.Kind.READ_WRITE, false); // It may only read.
+      txn.ending = ending;
+      txn.window = window;
+      return txn;
+    } finally {
+      place.close();
+    }
   }
 
-  private Transaction begin(Transaction.Kind kind) {
-    return new Transaction(cluster, start(2), kind);
+  private Transaction begin(Transaction.Kind kind, boolean admitted) {
+    return new Transaction(cluster, cluster.stamps().take(2, cluster.patience(), admitted), kind);
   }
 
   /** Returns a transaction that only reads, as of a timestamp. */
@@ -113,7 +121,7 @@ public final class Database implements AutoCloseable {
 
   /**
    * Runs work in a new transaction, commits that, and returns the commit timestamp. After a conflict, or any other
-   * retryable abort, it begins again until it is time to give up.
+   * retryable abort, it begins again until it is time to give up. In an overload it waits before it runs work, and may throw {@link Overloaded}.
    */
   public <E extends Exception> long update(Work<E> work) throws E, Aborted, Unknown {
     return retry(Transaction.Kind.READ_WRITE, work);
@@ -129,18 +137,21 @@ public final class Database implements AutoCloseable {
 
   private <E extends Exception> long retry(Transaction.Kind kind, Work<E> work) throws E, Aborted, Unknown {
     Losers.Turn turn = null;
+    Aborted abort = null;
     for (Patience patience = cluster.patience(); ; ) {
-      Aborted abort;
-      Transaction txn = begin(kind);
-      try {
+      Transaction txn = null;
+      try (Window.Place place = window.enter(abort != null)) {
+        place.ending = Window.Ending.OVERLOADED;
+        txn = begin(kind, true);
+        place.ending = Window.Ending.UNMEASURED;
         work.run(txn);
         try {
-          return txn.commit();
+          return place.commit(txn::commit);
         } catch (Aborted own) { // One that work throws is another transaction's.
           abort = own;
         }
       } finally {
-        if (turn != null) {
+        if (turn != null && txn != null) {
           turn.end(txn.written());
         }
       }

@@ -84,8 +84,12 @@ record Reads(Cluster cluster, long ts) {
     for (int done = 0; done < keys.size(); ) {
       List<ByteString> rest = keys.subList(done, keys.size());
       Page page = pages.next(rest.get(0), (to, context) -> {
-        BatchGetResponse reply = to.stub().kvBatchGet(
-            BatchGetRequest.newBuilder().setContext(context).addAllKeys(firstOf(rest, pages.take(), to.route())).setVersion(ts).build());
+        BatchGetRequest request = BatchGetRequest.newBuilder().setContext(context).addAllKeys(firstOf(rest, pages.take(), to.route())).setVersion(ts).build();
+        StoreLine.Reply plain = to.await(to.post(StoreLine.BATCH_GET, request.toByteArray()));
+        BatchGetResponse reply = plain == null ? to.stub().kvBatchGet(request) : Cluster.parse(BatchGetResponse.parser(), plain.body());
+        if (plain != null && !reply.getError().getAbort().isEmpty()) { // In TiKV's protocol a store adds a region error that says so.
+          throw new IllegalArgumentException(reply.getError().getAbort());
+        }
         return new Page(reply.getRegionError(), reply.getError(), reply.getPairsList(), to.route());
       });
       pairs.addAll(page.pairs);

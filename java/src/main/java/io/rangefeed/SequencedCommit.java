@@ -1,16 +1,25 @@
 package io.rangefeed;
 
 import io.rangefeed.Cluster.Leader;
+import io.rangefeed.StoreLine.Outcome;
+import io.rangefeed.StoreLine.Reply;
 import io.rangefeed.Transaction.Aborted;
 import io.rangefeed.Transaction.Unknown;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.tikv.kvproto.Kvrpcpb.KeyError;
 import org.tikv.kvproto.Kvrpcpb.Mutation;
 import org.tikv.kvproto.Kvrpcpb.PrewriteRequest;
 import org.tikv.kvproto.Kvrpcpb.PrewriteResponse;
 import org.tikv.shade.com.google.protobuf.ByteString;
+import org.tikv.shade.io.grpc.Status;
 
 /** Commits a transaction in one call to each of its ranges, as docs/commit-call.md specifies. */
 final class SequencedCommit {
@@ -18,9 +27,15 @@ final class SequencedCommit {
   static final long BLIND = -1;
 
   private static final long PART_MARKER = -2, LOCK_TTL_MS = 3_000;
-  private static final int MAX_PARTS = 64, MAX_PART_KEYS = 512, MAX_PART_BYTES = 128 << 10;
-  /** After so many attempts it is left to two phases, which wait for a slow range for as long as it takes. */
-  private static final int MAX_DROPS = 5;
+  /** A part is cut at CUT_BYTES, which leaves room for the list of anchors. */
+  private static final int MAX_PARTS = 64, MAX_PART_KEYS = 512, MAX_PART_BYTES = 128 << 10, CUT_BYTES = 120 << 10, MAX_KEY_BYTES = (1 << 16) - 1;
+  /**
+   * Stalls have attempts dropped, and two phases would then hold the checkpoint back. So those follow only after MAX_DROPS of a
+   * transaction that is larger than a part, which a narrow link may never deliver together, and otherwise after DROPS_MS.
+   */
+  private static final long MAX_DROPS = 5, DROPS_MS = 10_000;
+  /** If no part has committed by then, each gets a thread that looks after it. */
+  private static final long FIRST_ANSWER_MS = 1_000;
 
   private static final String DROPPED_TEXT = "the transaction was dropped", NOT_TAKEN_TEXT = "this store takes no sequenced commits";
   private static final String CONTENDED_TEXT = "other writers have one of its keys";
@@ -52,21 +67,21 @@ final class SequencedCommit {
     this.cluster = cluster;
     this.mutations = mutations;
     this.readTs = readTs;
-    this.spare = spare;
+    this.spare = Stamps.isShed(spare) ? 0 : spare;
   }
 
   /** Returns the commit timestamp, or zero if two phases are needed. It may be called again after Unknown. */
   long commit() throws Aborted, Unknown {
     Patience patience = cluster.patience();
     try {
-      for (int drops = 0; drops < MAX_DROPS; ) {
+      for (long drops = 0, dropsUntil = 0; drops < MAX_DROPS || bytesOf(mutations) <= MAX_PART_BYTES && Patience.millis() < dropsUntil; ) {
         List<List<Mutation>> parts = null;
         if (inDoubt == null) {
-          parts = cluster.byRange(mutations, Mutation::getKey);
+          parts = cluster.byRange(mutations, Mutation::getKey).stream().flatMap(share -> cut(share).stream()).toList();
           if (!fits(parts)) {
             break;
           }
-          inDoubt = new Attempt(spare != 0 ? spare : cluster.timestamp(), parts.stream().map(part -> part.get(0).getKey()).toList());
+          inDoubt = new Attempt(spare != 0 ? spare : cluster.stamps().take(1, patience, true), parts.stream().map(part -> part.get(0).getKey()).toList());
           spare = 0;
         }
         Verdict verdict = sendAll(inDoubt, parts);
@@ -77,7 +92,7 @@ final class SequencedCommit {
           case ABORTED -> throw verdict.abort;
           case UNKNOWN -> throw unknown(verdict.why, null);
           case CONTENDED, LOCKED -> {}
-          case DROPPED, NOT_TAKEN -> drops++;
+          case DROPPED, NOT_TAKEN -> dropsUntil = drops++ > 0 ? dropsUntil : Patience.millis() + Math.min(DROPS_MS, cluster.giveUpMs() / 2);
         }
         inDoubt = null;
         patience.await(verdict.why);
@@ -95,9 +110,28 @@ final class SequencedCommit {
     return new Unknown("transaction " + inDoubt.start + " may have committed: " + why, cause);
   }
 
-  private static boolean fits(List<List<Mutation>> parts) {
+  /** Cuts a range's share into as many parts as it needs. */
+  private static List<List<Mutation>> cut(List<Mutation> share) {
+    List<List<Mutation>> parts = new ArrayList<>();
+    int first = 0;
+    long bytes = 0;
+    for (int at = 0; at < share.size(); at++) {
+      int more = share.get(at).getKey().size() + share.get(at).getValue().size();
+      if (at > first && (at - first == MAX_PART_KEYS || bytes + more + share.get(first).getKey().size() > CUT_BYTES)) {
+        parts.add(share.subList(first, at));
+        first = at;
+        bytes = 0;
+      }
+      bytes += more + share.get(first).getKey().size();
+    }
+    parts.add(share.subList(first, share.size()));
+    return parts;
+  }
+
+  private boolean fits(List<List<Mutation>> parts) {
     long anchors = parts.stream().mapToLong(part -> part.get(0).getKey().size()).sum();
-    return parts.size() <= MAX_PARTS && parts.stream().allMatch(part -> part.size() <= MAX_PART_KEYS && anchors + bytesOf(part) <= MAX_PART_BYTES);
+    return parts.size() <= MAX_PARTS && parts.stream().allMatch(part -> anchors + bytesOf(part) <= MAX_PART_BYTES)
+        && mutations.stream().allMatch(write -> write.getKey().size() <= MAX_KEY_BYTES);
   }
 
   private static long bytesOf(List<Mutation> part) {
@@ -113,6 +147,10 @@ final class SequencedCommit {
     for (ByteString anchor : attempt.anchors) {
       all.add(new Part(attempt, anchor, parts == null ? List.of() : parts.get(all.size())));
     }
+    long commitTs = parts == null ? 0 : sendTogether(all);
+    if (commitTs != 0) {
+      return new Verdict(Finding.COMMITTED, "", commitTs, null);
+    }
     try {
       Supplier<Verdict> verdicts = AtOnce.run(List.copyOf(all));
       Verdict found = verdicts.get();
@@ -126,12 +164,43 @@ final class SequencedCommit {
     }
   }
 
+  /** Sends the first copies from this thread. It returns the commit timestamp if the first answer has that, and otherwise zero. */
+  private long sendTogether(List<Part> parts) {
+    List<Leader> leaders = parts.stream().map(part -> cluster.leaderOf(part.anchor)).takeWhile(Objects::nonNull).toList();
+    CompletableFuture<Reply> first = new CompletableFuture<>();
+    for (int i = 0; i < leaders.size() && leaders.size() == parts.size(); i++) {
+      Part part = parts.get(i);
+      part.sent = part.post(leaders.get(i));
+      if (part.sent == null) {
+        return 0;
+      }
+      part.sentTo = leaders.get(i);
+      part.sent.reply.whenComplete((reply, failure) -> first.complete(reply));
+    }
+    try {
+      Reply reply = leaders.size() == parts.size() ? first.get(FIRST_ANSWER_MS, TimeUnit.MILLISECONDS) : null;
+      return reply != null && reply.outcome() == Outcome.COMMITTED ? ByteBuffer.wrap(reply.body()).getLong() : 0;
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      return 0;
+    } catch (ExecutionException | TimeoutException unanswered) {
+      return 0;
+    }
+  }
+
+  /** A store's response, and the outcome that it has given it. That is null in TiKV's protocol. */
+  private record Answer(PrewriteResponse response, Outcome outcome) {}
+
   /** One range's share of an attempt. With no writes it is a cancel. */
   private final class Part implements Supplier<Verdict> {
     private final Patience patience = cluster.patience();
     private final Attempt attempt;
     private final ByteString anchor;
     private List<Mutation> writes;
+    /** A copy that is on its way, and its leader. They are null if there is none. */
+    private StoreLine.Ticket sent;
+
+    private Leader sentTo;
 
     Part(Attempt attempt, ByteString anchor, List<Mutation> writes) {
       this.attempt = attempt;
@@ -144,7 +213,7 @@ final class SequencedCommit {
     public Verdict get() {
       try {
         for (; ; writes = List.of()) {
-          Verdict verdict = verdictOf(cluster.call(anchor, patience, PrewriteResponse::getRegionError, this::send));
+          Verdict verdict = verdictOf(cluster.call(anchor, patience, answer -> answer.response.getRegionError(), this::send, sentTo));
           if (!patience.lost || verdict.finding == Finding.COMMITTED || verdict.finding == Finding.DROPPED || verdict.finding == Finding.CONTENDED) {
             return verdict;
           }
@@ -158,10 +227,47 @@ final class SequencedCommit {
       }
     }
 
-    private PrewriteResponse send(Leader to) {
+    private StoreLine.Ticket post(Leader to) {
       if (!writes.isEmpty() && !to.route().reaches(writes.get(writes.size() - 1).getKey())) { // The range has split.
         writes = List.of();
       }
+      ByteString context = to.context().build().toByteString();
+      int bytes = 2 + context.size() + 18;
+      for (ByteString other : attempt.anchors) {
+        bytes += 2 + other.size();
+      }
+      for (Mutation write : writes) {
+        bytes += 7 + write.getKey().size() + write.getValue().size();
+      }
+      ByteBuffer body = ByteBuffer.allocate(bytes);
+      context.copyTo(body.putShort((short) context.size()));
+      body.putLong(attempt.start).putLong(readTs).put((byte) attempt.anchors.indexOf(anchor)).put((byte) attempt.anchors.size());
+      attempt.anchors.forEach(other -> other.copyTo(body.putShort((short) other.size())));
+      for (Mutation write : writes) {
+        write.getKey().copyTo(body.put((byte) write.getOpValue()).putShort((short) write.getKey().size()));
+        write.getValue().copyTo(body.putInt(write.getValue().size()));
+      }
+      return to.post(StoreLine.PART, body.array());
+    }
+
+    private Answer send(Leader to) {
+      StoreLine.Ticket ticket = sent == null ? post(to) : sent;
+      sent = null;
+      sentTo = null;
+      Reply reply = to.await(ticket);
+      if (reply == null) {
+        return new Answer(sendToOlderStore(to), null);
+      } else if (reply.outcome() == Outcome.COMMITTED) {
+        return new Answer(PrewriteResponse.newBuilder().setOnePcCommitTs(ByteBuffer.wrap(reply.body()).getLong()).build(), reply.outcome());
+      }
+      PrewriteResponse response = Cluster.parse(PrewriteResponse.parser(), reply.body());
+      if (reply.outcome() == Outcome.FORGOTTEN) {
+        throw Status.OUT_OF_RANGE.withDescription(response.getRegionError().getMessage()).asRuntimeException();
+      }
+      return new Answer(response, reply.outcome());
+    }
+
+    private PrewriteResponse sendToOlderStore(Leader to) {
       // Stores take deletes from Java only with a min_commit_ts above the start.
       return to.stub().kvPrewrite(PrewriteRequest.newBuilder().setContext(to.context()).setMaxCommitTs(PART_MARKER)
           .setStartVersion(attempt.start).setMinCommitTs(attempt.start + 1).setForUpdateTs(readTs).setLockTtl(LOCK_TTL_MS)
@@ -169,21 +275,28 @@ final class SequencedCommit {
     }
   }
 
-  private static Verdict verdictOf(PrewriteResponse reply) {
-    if (reply.getOnePcCommitTs() != 0) {
-      return new Verdict(Finding.COMMITTED, "", reply.getOnePcCommitTs(), null);
+  private static Verdict verdictOf(Answer answer) {
+    List<KeyError> errors = answer.response.getErrorsList();
+    return switch (answer.outcome == null ? outcomeOf(answer.response) : answer.outcome) {
+      case COMMITTED -> new Verdict(Finding.COMMITTED, "", answer.response.getOnePcCommitTs(), null);
+      case DROPPED -> new Verdict(Finding.DROPPED, errors);
+      case CONTENDED -> new Verdict(Finding.CONTENDED, errors);
+      case LOCKED -> new Verdict(Finding.LOCKED, errors);
+      case NO_SESSION -> new Verdict(Finding.NOT_TAKEN, NOT_TAKEN_TEXT);
+      default -> new Verdict(new Aborted(errors.stream().filter(error -> !error.hasLocked()).findFirst().orElse(KeyError.getDefaultInstance())));
+    };
+  }
+
+  /** Tells an outcome from the words of a store that lacks the commit call. All that end the transaction count as REFUSED. */
+  private static Outcome outcomeOf(PrewriteResponse response) {
+    List<KeyError> errors = response.getErrorsList();
+    if (response.getOnePcCommitTs() != 0) {
+      return Outcome.COMMITTED;
+    } else if (errors.isEmpty() || errors.get(0).getRetryable().startsWith(NOT_TAKEN_TEXT)) {
+      return Outcome.NO_SESSION;
+    } else if (errors.get(0).getRetryable().startsWith(DROPPED_TEXT)) {
+      return errors.get(errors.size() - 1).getRetryable().startsWith(CONTENDED_TEXT) ? Outcome.CONTENDED : Outcome.DROPPED;
     }
-    Verdict verdict = new Verdict(Finding.NOT_TAKEN, NOT_TAKEN_TEXT);
-    for (KeyError error : reply.getErrorsList()) {
-      if (error.getRetryable().startsWith(DROPPED_TEXT)) {
-        boolean contended = reply.getErrors(reply.getErrorsCount() - 1).getRetryable().startsWith(CONTENDED_TEXT);
-        return new Verdict(contended ? Finding.CONTENDED : Finding.DROPPED, error.getRetryable());
-      } else if (error.hasLocked()) {
-        verdict = new Verdict(Finding.LOCKED, error);
-      } else if (!error.getRetryable().startsWith(NOT_TAKEN_TEXT)) {
-        return new Verdict(new Aborted(error));
-      }
-    }
-    return verdict;
+    return errors.stream().allMatch(KeyError::hasLocked) ? Outcome.LOCKED : Outcome.REFUSED;
   }
 }

@@ -72,6 +72,8 @@ public final class Transaction {
   }
 
   Ending ending = (written, lostOn) -> {};
+  /** That in which its commit needs a place, or null. */
+  Window window;
 
   private final Cluster cluster;
   private final long start, began = Patience.millis();
@@ -155,7 +157,7 @@ public final class Transaction {
     sealed = true;
     if (commitTs == 0 && aborted == null) {
       try {
-        commitTs = writes.isEmpty() ? start : send();
+        commitTs = writes.isEmpty() ? start : sendInTurn();
       } catch (Aborted abort) {
         aborted = abort;
       } catch (Unknown unknown) {
@@ -172,6 +174,21 @@ public final class Transaction {
 
   Set<ByteString> written() {
     return writes.keySet();
+  }
+
+  private long sendInTurn() throws Aborted, Unknown {
+    if (window == null || sequenced != null || twoPhases != null) {
+      return send();
+    }
+    Window.Place place;
+    try {
+      place = window.enter(true);
+    } catch (IllegalStateException refusal) {
+      throw new Aborted(refusal);
+    }
+    try (place) {
+      return place.commit(this::send);
+    }
   }
 
   private long send() throws Aborted, Unknown {

@@ -5,6 +5,8 @@ import io.rangefeed.Control.Route;
 import io.rangefeed.Transaction.Aborted;
 import io.rangefeed.Transaction.Unknown;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import org.tikv.kvproto.Errorpb;
 import org.tikv.kvproto.Kvrpcpb.BatchRollbackRequest;
@@ -24,6 +26,8 @@ final class TwoPhaseCommit {
   private static final int BATCH_BYTES = 256 << 10, KEY_OVERHEAD_BYTES = 32;
   /** Locks outlive their transaction's last word by LIFE_MS. */
   private static final long LIFE_MS = 10_000, HEARTBEAT_MS = 1_000, TIDYING_MS = 2_000;
+
+  private static final long SHED_PAUSE_MS = 500;
 
   private final Cluster cluster;
   private final long start, began;
@@ -62,6 +66,10 @@ final class TwoPhaseCommit {
   /** Locks the keys. No commit has been sent, so any failure is an abort. */
   void prepare() throws Aborted {
     try {
+      if (Stamps.isShed(start)) { // The pause keeps its program from coming straight back.
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Math.min(SHED_PAUSE_MS, cluster.giveUpMs())));
+        throw new Overloaded();
+      }
       for (int done = 0; done < keys.size(); ) {
         done = lockBatch(done);
       }
