@@ -16,7 +16,7 @@ func ShutGate(db *txnkv.Client) (reopen func()) {
 	return g.pace
 }
 
-// SendPartsThroughTiKV treats all stores as if they lacked the commit call, so that a test can tamper with the parts.
+// SendPartsThroughTiKV treats all stores as if they lacked the commit call, so that a test can tamper with parts and reads.
 func (db *DB) SendPartsThroughTiKV() { db.parts.OnlyFallBack() }
 
 // SetSetbackTime says for how long attempts may be dropped before the transaction turns to two phases.

@@ -16,18 +16,21 @@ import (
 // askOlderStore takes a part or a probe in TiKV's protocol to a store that lacks the commit call, as during an upgrade.
 func (db *DB) askOlderStore(ctx context.Context, address string, kind commitcall.Kind, body []byte) (reply committer.Reply, err error) {
 	var req *tikvrpc.Request
-	if kind == commitcall.Part {
+	switch kind {
+	case commitcall.Part:
 		part, err := commitcall.DecodePart(body)
 		if err != nil {
 			return reply, err
 		}
 		req = tikvrpc.NewRequest(tikvrpc.CmdPrewrite, part, *part.Context)
-	} else {
+	case commitcall.ScanLock:
 		probe := &kvrpcpb.ScanLockRequest{}
 		if err := probe.Unmarshal(body); err != nil {
 			return reply, err
 		}
 		req = tikvrpc.NewRequest(tikvrpc.CmdScanLock, probe, *probe.Context)
+	default: // Its caller has TiKV's client send it.
+		return committer.Reply{Outcome: commitcall.Unknown}, nil
 	}
 	resp, err := db.stock.GetTiKVClient().SendRequest(ctx, address, req, tikv.ReadTimeoutShort)
 	if err != nil {

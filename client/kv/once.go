@@ -10,7 +10,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	tikverr "github.com/tikv/client-go/v2/error"
-	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 
 	"github.com/rangefeed/rangefeed/internal/commitcall"
@@ -96,14 +95,11 @@ func (t *Txn) refuseRepeat() error {
 func (t *Txn) findCommit(ctx context.Context, key []byte) (Timestamp, error) {
 	// A commit above the start conflicts with the claim's lock. One below it has either still its own lock, or a record.
 	courier := t.db.newCourier(ctx)
-	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
-		return tikvrpc.NewRequest(tikvrpc.CmdScanLock, &kvrpcpb.ScanLockRequest{
-			MaxVersion: uint64(max(t.Start(), t.heardOf)), StartKey: key, EndKey: slices.Concat(key, []byte{0}), Limit: 1})
-	})
+	found, err := ask[kvrpcpb.ScanLockResponse](courier, key, commitcall.ScanLock, &kvrpcpb.ScanLockRequest{
+		MaxVersion: uint64(max(t.Start(), t.heardOf)), StartKey: key, EndKey: slices.Concat(key, []byte{0}), Limit: 1})
 	if err != nil {
 		return 0, withEnd(ctx, err)
 	}
-	found := reply.(*kvrpcpb.ScanLockResponse)
 	if found.Error != nil {
 		return 0, tikverr.ExtractKeyErr(found.Error)
 	}
@@ -136,15 +132,12 @@ func (t *Txn) probeFor(key []byte) uint64 {
 // Known, unless zero, is the answer to ProbeFirst. An earlier release's store dates a restored commit rightly only for that probe.
 // To the others it gives the backup's time, but the commit can be recognized by its start, which is just below its true time.
 func firstCommit(courier *courier, key []byte, start uint64, known Timestamp) (Timestamp, error) {
-	reply, err := courier.deliver(key, func(func([]byte) bool) *tikvrpc.Request {
-		return tikvrpc.NewRequest(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
-			StartVersion: start, MinCommitTs: start + 1,
-			PrimaryLock: key, Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_CheckNotExists, Key: key}}})
-	})
+	reply, err := ask[kvrpcpb.PrewriteResponse](courier, key, commitcall.Prewrite, &kvrpcpb.PrewriteRequest{
+		StartVersion: start, MinCommitTs: start + 1, PrimaryLock: key, Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_CheckNotExists, Key: key}}})
 	if err != nil {
 		return 0, err
 	}
-	refusals := reply.(*kvrpcpb.PrewriteResponse).Errors
+	refusals := reply.Errors
 	switch {
 	case len(refusals) == 0 || strings.Contains(refusals[0].Retryable, commitcall.RestartedText): // A store looks for conflicts first.
 		return 0, nil

@@ -209,6 +209,7 @@ func TestOnceForConfirmsNoOtherRequestAsTheHorizonPassesTheFirst(t *testing.T) {
 		}
 	})
 	later, _ := s.connect(t, kv.Sequenced, nil)
+	later.SendPartsThroughTiKV()
 	later.TiKV().SetTiKVClient(wire{later.TiKV().GetTiKVClient(), func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
 		if req.Type == tikvrpc.CmdPrewrite && len(req.Prewrite().PrimaryLock) > len(key) {
 			forget()

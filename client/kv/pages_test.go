@@ -15,6 +15,7 @@ import (
 func TestReadsShrinkToFitAReplyAndAScanEndsWithItsContext(t *testing.T) {
 	s := startSite(t, cluster.Config{})
 	db, _ := s.connect(t, kv.Sequenced, nil)
+	db.SendPartsThroughTiKV()
 	_, err := db.Write(t.Context(), puts("1", "a", "b", "c", "u", "v")...)
 	succeed(t, err)
 	ctx, cancel := context.WithCancel(t.Context())

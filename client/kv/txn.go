@@ -107,6 +107,9 @@ func (t *Txn) BatchGet(ctx context.Context, keys ...[]byte) (map[string][]byte, 
 
 // batchGet takes empty values from the replies, since the stock client leaves them out.
 func (db *DB) batchGet(ctx context.Context, ts Timestamp, keys [][]byte) (map[string][]byte, error) {
+	if values, ok := db.tryGet(ctx, ts, keys); ok {
+		return values, nil
+	}
 	var mu sync.Mutex
 	values := map[string][]byte{}
 	entries, err := db.stock.GetSnapshot(uint64(ts)).BatchGet(takingEmptyValues(ctx, func(key []byte) {

@@ -1,6 +1,7 @@
 // Package commitcall is the form of the writers' call to a store, for both ends. docs/commit-call.md specifies it.
 //
 // A writer upgrades an HTTP connection, and then sends frames. Each is one part of a transaction, or one of TiKV's reads.
+// A prewrite counts as one, since that is how a writer asks whether a key has committed.
 // The store answers each with a frame, in any order.
 package commitcall
 
@@ -33,6 +34,7 @@ const (
 	Part     Kind = 0
 	Get      Kind = 1
 	Scan     Kind = 2
+	Prewrite Kind = 3
 	BatchGet Kind = 7
 	ScanLock Kind = 9
 	// Ping has no body, and is answered at once.

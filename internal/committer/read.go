@@ -29,9 +29,9 @@ func encode(b []byte, m Message) []byte {
 	return b
 }
 
-// appendRead appends a request, which has no context of its own.
-func appendRead(b, context []byte, request Message) []byte {
-	return encode(protowire.AppendBytes(protowire.AppendTag(b, routingField, protowire.BytesType), context), request)
+// appendContext begins a read. The request that follows must have no context of its own.
+func appendContext(b, context []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, routingField, protowire.BytesType), context)
 }
 
 // regionErrorOf returns the region error of a read's reply, or nil if it has none. It reports false if the reply is no response.
@@ -67,7 +67,7 @@ type share struct {
 	reading *reading
 	index   int
 	kind    commitcall.Kind
-	message Message
+	encoded []byte
 }
 
 // TryReads sends each read once to each of its ranges, and returns the encoded responses in order. It reports false as soon as one meets any obstacle
@@ -87,8 +87,8 @@ func (c *Client) TryReads(ctx context.Context, reads ...Read) (responses [][]byt
 				if len(r.End) == 0 {
 					n = len(keys)
 				}
-				s := &share{reading: all, index: len(shares), kind: read.Kind, message: read.Request(keys[:n])}
-				if s.errand, s.key, s.route = s, keys[0], r; s.message.Size() > commitcall.MaxRequestBytes/2 {
+				s := &share{reading: all, index: len(shares), kind: read.Kind, encoded: encode(nil, read.Request(keys[:n]))}
+				if s.errand, s.key, s.route = s, bytes.Clone(keys[0]), r; len(s.encoded) > commitcall.MaxRequestBytes/2 {
 					all.fail()
 					return
 				}
@@ -102,7 +102,11 @@ func (c *Client) TryReads(ctx context.Context, reads ...Read) (responses [][]byt
 			c.send(&s.call)
 		}
 	})
-	if c.wait(ctx, all.done) != nil || all.failed {
+	if c.wait(ctx, all.done) != nil {
+		c.await(func() {}) // The first step is the last to use what the caller has given.
+		return nil, false
+	}
+	if all.failed {
 		return nil, false
 	}
 	return all.responses, true
@@ -116,7 +120,7 @@ func (r *reading) fail() {
 }
 
 func (s *share) request(b, context []byte) (commitcall.Kind, []byte) {
-	return s.kind, appendRead(b, context, s.message)
+	return s.kind, append(appendContext(b, context), s.encoded...)
 }
 
 func (s *share) hindered(*Client) {

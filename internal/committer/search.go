@@ -1,6 +1,7 @@
 package committer
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ func (c *Client) doubt(r *route, key []byte, obstacle string) {
 	if r.search == nil {
 		r.search = &search{found: make(chan struct{})}
 	}
-	r.key, r.wantedAt, r.obstacle = key, c.now, cmp.Or(obstacle, r.obstacle)
+	r.key, r.wantedAt, r.obstacle = bytes.Clone(key), c.now, cmp.Or(obstacle, r.obstacle)
 	if !r.running && !r.retired {
 		r.running = true
 		c.searchSoon(r)
@@ -66,8 +67,6 @@ func (c *Client) searchOn(r *route) {
 		s.key = s.waiting[s.tries%len(s.waiting)].key
 	}
 	switch {
-	case r.region == nil && len(s.waiting) == 0: // Transactions look their own keys up.
-		s.running = false
 	case r.region == nil || (s.stale || s.tries%triesPerLookUp == 0) && c.futile.TokensAt(c.now) >= 1:
 		key := s.key
 		c.futile.ReserveN(c.now, 1)
@@ -121,7 +120,7 @@ func (c *Client) sendProbe(r *route) {
 }
 
 func (p *probe) request(b, context []byte) (commitcall.Kind, []byte) {
-	return commitcall.ScanLock, appendRead(b, context, &kvrpcpb.ScanLockRequest{MaxVersion: 1, StartKey: p.key, EndKey: append(slices.Clip(p.key), 0), Limit: 1})
+	return commitcall.ScanLock, encode(appendContext(b, context), &kvrpcpb.ScanLockRequest{MaxVersion: 1, StartKey: p.key, EndKey: append(slices.Clip(p.key), 0), Limit: 1})
 }
 
 func (p *probe) hindered(c *Client) {

@@ -88,7 +88,7 @@ func (st *stage) ageStores(c *cluster.Cluster) {
 }
 
 func addPreviousReader(st *stage) error {
-	if st.cfg.Wide || st.cfg.Hottest > 0 {
+	if st.cfg.Wide || st.cfg.Scattered || st.cfg.Hottest > 0 {
 		return errors.New("this scenario has its own keys: leave out --wide and --hottest")
 	}
 	for _, w := range st.windows {

@@ -42,7 +42,7 @@ func updates(rate, seconds int) func(*Config) {
 }
 
 func askForPrevious(st *stage) error {
-	if len(st.consumers) == 0 || st.cfg.Wide || st.cfg.Hottest > 0 {
+	if len(st.consumers) == 0 || st.cfg.Wide || st.cfg.Scattered || st.cfg.Hottest > 0 {
 		return errors.New("this scenario needs a consumer, and has its own keys: leave out --wide and --hottest")
 	}
 	for i := range st.consumers {

@@ -48,12 +48,18 @@ const (
 
 	// WideWrites is the size of a transaction of wide traffic.
 	WideWrites = 100
+	// A transaction of scattered traffic has from minScattered to maxScattered writes, and so about as many ranges.
+	minScattered, maxScattered = 5, 64
 )
 
 // Traffic describes the whole of a load, however many sources share it.
 type Traffic struct {
 	Rate int  `json:"rate"`           // Commits a second.
 	Wide bool `json:"wide,omitempty"` // Appends of many small values instead of the usual mix.
+	// Scattered replaces the usual mix by appends to many ranges at once.
+	Scattered bool `json:"scattered,omitempty"`
+	// Reads has each transaction read its keys before it writes them, so that it can meet conflicts.
+	Reads bool `json:"reads,omitempty"`
 	// Hottest, if set, makes the loads follow a plain Zipf law, with the exponent at
 	// which the hottest is written so many times a second.
 	Hottest int `json:"hottest,omitempty"`
@@ -68,10 +74,20 @@ func (t Traffic) WritesPerCommit() int {
 	if t.Wide {
 		return WideWrites
 	}
+	if t.Scattered {
+		return (minScattered + maxScattered) / 2
+	}
 	return 2
 }
 
 func (t Traffic) String() string {
+	if t.Reads {
+		t.Reads = false
+		return t.String() + "; each transaction reads its keys first"
+	}
+	if t.Scattered {
+		return fmt.Sprintf("%d to %d appends per transaction, each to a random range", minScattered, maxScattered)
+	}
 	if t.Wide {
 		return fmt.Sprintf("%d appends of small values per transaction", WideWrites)
 	}
@@ -129,13 +145,17 @@ func (s *Source) SkipTo(at time.Duration) { s.at = at }
 // Next returns the next transaction and when it is due, counted from the start.
 func (s *Source) Next() (time.Duration, *lean.Txn) {
 	s.at += 1 + time.Duration(s.rand.ExpFloat64()*s.meanGap)
-	t := &lean.Txn{}
+	t := &lean.Txn{Reads: s.traffic.Reads}
 	if s.rand.Float64() < abortShare {
 		t.Intent = lean.RollBack
 	}
 	switch kind := s.rand.IntN(5); {
 	case s.traffic.Wide:
 		t.Writes = s.telemetry()
+	case s.traffic.Scattered:
+		for i := range uint64(minScattered + s.rand.IntN(maxScattered-minScattered+1)) {
+			t.Writes = append(t.Writes, s.put(appendPadded(append(s.track(), '/'), i, 2), "position"))
+		}
 	case s.traffic.Old.Count() > 0:
 		t.Writes = s.amongOldRows()
 	case s.traffic.Updates:

@@ -117,7 +117,7 @@ func (l *line) Take(frame []byte, onLoop bool) error {
 	}
 	kind := partKind
 	if asked != commitcall.Part {
-		if kind = kindOf(protowire.Number(asked)); !kinds[kind].reads && asked != commitcall.Ping {
+		if kind = kindOf(protowire.Number(asked)); !kinds[kind].reads && asked != commitcall.Ping && asked != commitcall.Prewrite {
 			kind = 0
 		}
 	}
