@@ -83,6 +83,8 @@ Scenarios:` + list.String(),
 
 func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "commits to offer each second")
+	f.BoolVar(&cfg.Scattered, "scattered", cfg.Scattered, "write to 5 to 64 ranges per transaction instead of the usual mix")
+	f.BoolVar(&cfg.Reads, "reads", cfg.Reads, "have each transaction read its keys before it writes them")
 	f.BoolVar(&cfg.Wide, "wide", cfg.Wide, "write 100 small values per transaction instead of the usual mix")
 	f.Var((*wholeSeconds)(&cfg.Seconds), "duration", "length of the scenario's main window")
 	f.IntVar(&cfg.Ranges, "ranges", cfg.Ranges, "ranges to split the keys into")
@@ -172,6 +174,8 @@ func checkBenchConfig(cfg *bench.Config) error {
 		return usageErrorf("--held fills a local cluster's stores; leave out --control")
 	case cfg.Generators < 0:
 		return usageErrorf("--generators cannot be negative")
+	case cfg.Scattered && (cfg.Wide || cfg.Hottest > 0 || cfg.Updates):
+		return usageErrorf("--scattered replaces the usual mix, so it goes with no other kind of traffic")
 	case cfg.Hottest < 0 || cfg.Hottest > 0 && cfg.Wide:
 		return usageErrorf("--hottest cannot be negative, nor go with --wide, which writes no key twice")
 	case cfg.Rate < 1 || cfg.Ranges < 1 || cfg.Seconds < 1:

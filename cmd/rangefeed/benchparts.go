@@ -77,6 +77,8 @@ func newPartFlags(cmd *cobra.Command) *partFlags {
 	})
 	f.Var((*wholeSeconds)(&p.plan.Seconds), "duration", "length of the run")
 	f.IntVar(&p.plan.Rate, "rate", 20_000, "commits that all generators together offer each second")
+	f.BoolVar(&p.plan.Scattered, "scattered", false, "the traffic is of 5 to 64 ranges per transaction")
+	f.BoolVar(&p.plan.Reads, "reads", false, "each transaction reads its keys before it writes them")
 	f.BoolVar(&p.plan.Wide, "wide", false, "the traffic is of 100 small values per transaction")
 	f.IntVar(&p.plan.Generators, "generators", 1, "how many generators there are")
 	f.DurationVar(&p.giveUp, "give-up", bench.DefaultPatience, "how long after the end to wait for a frozen cluster, before writing what there is")
