@@ -23,7 +23,8 @@ async def loop() -> None:
             request["id"] = f"{random.getrandbits(64):x}"
         body = json.dumps(request)
         writer.write(f"POST /v1/txn HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
-        done += (await reader.readuntil(b"}\n")).startswith(b"HTTP/1.1 200")
+        reply = await reader.readuntil(b"}\n")
+        done += reply.startswith(b"HTTP/1.1 200")
 
 
 async def main() -> None:
