@@ -6,6 +6,7 @@ import unittest
 from rangefeed import errors, outcomes
 
 SAMPLES = [
+    errors.Overloaded(),
     errors.Error("text"),
     errors.Refused("forbidden", "text"),
     errors.ResumeTooOld("text", 7),
