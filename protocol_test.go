@@ -64,6 +64,7 @@ var gated = map[string]string{
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.
 var ofClients = []string{
+	"FeedNode.zone",
 	"FeedRequest.interval_ms", "FeedRequest.after_ts", "FeedRequest.after_key", "FeedBatch.skipped", "FeedRequest.slots", "Feed.ReportToGroup",
 	"FeedBatch.snapshot", "FeedRequest.if_new", "FeedRequest.confirmed",
 	"FeedNowResponse.recovered", "FeedNowResponse.recoveries_unknown",

@@ -62,6 +62,8 @@ type Config struct {
 	// Addresses are capture nodes, as host:port, in order of preference.
 	Addresses []string
 	Route     Route
+	// Zone is the one that this program runs in. Sound capture nodes with that --zone come before all others.
+	Zone string
 	// Certs is a directory made by `rangefeed cert`. Empty means plaintext.
 	Certs string
 	// Dial, if set, makes the connections, and Certs is not used.

@@ -29,6 +29,7 @@ type captureNode struct {
 	timeline   uint64
 	checkpoint Timestamp
 	suspect    bool
+	near       bool // It is in Config.Zone.
 }
 
 // cover picks, from nodes in order of preference, one for each shard that has
@@ -136,7 +137,13 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 			}
 		}
 		if waiting == 0 {
-			slices.SortFunc(nodes, func(a, b captureNode) int { return slices.Index(order, a.address) - slices.Index(order, b.address) })
+			rank := func(n captureNode) int {
+				if n.near {
+					return slices.Index(order, n.address) - len(order)
+				}
+				return slices.Index(order, n.address)
+			}
+			slices.SortFunc(nodes, func(a, b captureNode) int { return rank(a) - rank(b) })
 			break
 		}
 		a := <-answers
@@ -201,7 +208,8 @@ func (c *Client) describeOver(ctx context.Context, conn *grpc.ClientConn, addres
 	if shard.Of = max(shard.Of, 1); shard.Index >= shard.Of {
 		return captureNode{}, &nodeError{address, fmt.Errorf("the node claims shard %d/%d, which cannot exist", shard.Index, shard.Of)}
 	}
-	return captureNode{address, reply.GetAddress(), shard, reply.GetTimeline(), Timestamp(reply.GetCheckpoint()), c.suspect(address)}, nil
+	return captureNode{address, reply.GetAddress(), shard, reply.GetTimeline(), Timestamp(reply.GetCheckpoint()), c.suspect(address),
+		c.cfg.Zone != "" && reply.GetZone() == c.cfg.Zone}, nil
 }
 
 // Shards returns one partition for each of capture's shards. Together they are

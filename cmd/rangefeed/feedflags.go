@@ -25,6 +25,7 @@ const (
 type feedFlags struct {
 	capture *[]string
 	certs   *string
+	zone    string // Only for the verbs that read feeds.
 }
 
 func newFeedFlags(cmd *cobra.Command) feedFlags {
@@ -46,7 +47,7 @@ func (f feedFlags) run(cmd *cobra.Command, verb func(*client.Client) error) erro
 
 // follow calls verb with a client that has reached a capture node. The verb waits for the rest of the cluster itself.
 func (f feedFlags) follow(cmd *cobra.Command, verb func(*client.Client) error) error {
-	c, err := client.New(client.Config{Addresses: *f.capture, Certs: *f.certs, Log: slog.Default()})
+	c, err := client.New(client.Config{Addresses: *f.capture, Zone: f.zone, Certs: *f.certs, Log: slog.Default()})
 	if err != nil {
 		return err
 	}

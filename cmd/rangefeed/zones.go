@@ -15,6 +15,11 @@ func zoneFlag(cmd *cobra.Command, zone *string, usage string) {
 	annotate(cmd.Flags().Lookup("zone"), ignoresTwin)
 }
 
+// ownZoneFlag adds the flag by which a reader says where it runs.
+func ownZoneFlag(cmd *cobra.Command, zone *string) {
+	cmd.Flags().StringVar(zone, "zone", "", "prefer the capture nodes of the zone with this `NAME`, in which this command runs")
+}
+
 // takeStoreOrZone has a verb take either one store's id, or --zone.
 func takeStoreOrZone(cmd *cobra.Command, zone *string) {
 	zoneFlag(cmd, zone, "the stores of the zone with this `NAME`, in place of an ID")

@@ -1219,7 +1219,9 @@ type FeedNode struct {
 	ClusterId uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The current one. Shards of different timelines must not be merged, since
 	// one may belong to a restored copy of the cluster.
-	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Timeline uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Its --zone, if it has one.
+	Zone          string `protobuf:"bytes,84,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1296,13 @@ func (x *FeedNode) GetTimeline() uint64 {
 		return x.Timeline
 	}
 	return 0
+}
+
+func (x *FeedNode) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type FeedNowRequest struct {
@@ -2058,7 +2067,7 @@ const file_feed_proto_rawDesc = "" +
 	"\vawait_peers\x18\x02 \x01(\bR\n" +
 	"awaitPeers\x12\x1f\n" +
 	"\vknown_peers\x18\x03 \x03(\tR\n" +
-	"knownPeers\"\xc8\x01\n" +
+	"knownPeers\"\xdc\x01\n" +
 	"\bFeedNode\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x121\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x1e\n" +
@@ -2068,7 +2077,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x05peers\x18\x04 \x03(\tR\x05peers\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\".\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12\x12\n" +
+	"\x04zone\x18T \x01(\tR\x04zone\".\n" +
 	"\x0eFeedNowRequest\x12\x1c\n" +
 	"\ttimelines\x18\x01 \x01(\bR\ttimelines\"\xc5\x01\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +

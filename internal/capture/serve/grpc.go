@@ -193,7 +193,7 @@ func (s service) Describe(ctx context.Context, req *pb.FeedDescribeRequest) (*pb
 	}
 	view, _ := s.cfg.Control.View()
 	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.checkpoint(keys)), ClusterId: view.ClusterID}
-	m.Peers, m.Timeline = s.peersIn(view), view.Timelines.Current()
+	m.Peers, m.Timeline, m.Zone = s.peersIn(view), view.Timelines.Current(), s.node.Zone
 	return m, nil
 }
 

@@ -175,6 +175,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 	shards, err := client.New(client.Config{
 		Addresses:       []string{n.Addr},
 		Route:           client.RouteShards,
+		Zone:            n.Zone,
 		MaxEarlyChanges: mergeEarlyChanges,
 		Cluster: func() uint64 { // It changes if the node follows a restore.
 			view, _ := cfg.Control.View()
