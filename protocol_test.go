@@ -23,6 +23,7 @@ import (
 var gated = map[string]string{
 	"CheckpointWaits.straggler":     "capture/report.go",
 	"PeerStats.echo_millis":         "store/chores.go",
+	"PeerStats.outrun_replicas":     "store/chores.go",
 	"StoreStats.load":               "store/chores.go",
 	"ImportsRecord.since_founding":  "control/imports.go",
 	"StoreStats.loop_delay_micros":  "store/loop_delay.go",

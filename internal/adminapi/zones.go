@@ -13,6 +13,8 @@ type Zone struct {
 	Stores   int    `json:"stores"`
 	StoresUp int    `json:"stores_up"`
 	Leaders  int    `json:"leaders"`
+	// ToCopy is the sum of its stores'.
+	ToCopy int `json:"to_copy,omitempty"`
 	// Down says that fewer than half of its active stores are up. While it is Awaited, its replicas are not replaced.
 	Down    bool `json:"down,omitempty"`
 	Awaited bool `json:"awaited,omitempty"`
@@ -25,6 +27,9 @@ type Zone struct {
 // Describe says how the zone is, and what its loss would do, as a person reads it.
 func (z Zone) Describe() string {
 	text := fmt.Sprintf("%d of %d stores up", z.StoresUp, z.Stores)
+	if z.ToCopy > 0 {
+		text += fmt.Sprintf(", and %s replicas too far behind to count", humanize.Comma(int64(z.ToCopy)))
+	}
 	switch {
 	case z.Awaited:
 		return "DOWN, with " + text + "; its replicas wait for it (see `rangefeed repair without-zone --help`)"

@@ -31,18 +31,22 @@ func (s *server) addLoads(stores []adminapi.Store) {
 	}
 }
 
-// addEchoes gives each store of a census the lower quartile of the times that its peers wait for it.
-// One slow store, or one slow zone, makes that long for no other store.
-func (s *server) addEchoes(stores []adminapi.Store) {
-	echoes := map[uint64][]uint32{}
+// addPeersWord gives each store of a census what its peers say of it. Of the times that they wait for it, that
+// is the lower quartile, so one slow store or one slow zone makes it long for no other store.
+func (s *server) addPeersWord(stores []adminapi.Store) {
+	echoes, outrun := map[uint64][]uint32{}, map[uint64]int{}
 	for _, line := range stores {
 		for _, peer := range s.live.Stats(line.ID).GetPeers() {
+			if line.Up {
+				outrun[peer.StoreId] += int(peer.OutrunReplicas)
+			}
 			if line.Up && !peer.Suspected {
 				echoes[peer.StoreId] = append(echoes[peer.StoreId], peer.EchoMillis)
 			}
 		}
 	}
 	for i := range stores {
+		stores[i].ToCopy = outrun[stores[i].ID]
 		if all := echoes[stores[i].ID]; len(all) > 0 && stores[i].Up {
 			slices.Sort(all)
 			stores[i].EchoSeconds = float64(all[(len(all)-1)/4]) / 1e3

@@ -70,12 +70,12 @@ func (s *server) describeZones(status *adminapi.Status, controls []adminapi.Cont
 		zone := adminapi.Zone{Name: name, Down: slices.Contains(down, name), Awaited: slices.Contains(awaited, name)}
 		for _, store := range status.Stores {
 			if store.Zone == name {
-				if zone.Stores, zone.Leaders = zone.Stores+1, zone.Leaders+store.Leaders; store.Up {
+				if zone.Stores, zone.Leaders, zone.ToCopy = zone.Stores+1, zone.Leaders+store.Leaders, zone.ToCopy+store.ToCopy; store.Up {
 					zone.StoresUp++
 				}
 			}
 		}
-		risks := []string{s.riskToRanges(name, stores), riskToControl(name, controls, s.quorum.Size()), riskToFeed(name, status.Captures)}
+		risks := []string{s.riskToRanges(name, status.Stores), riskToControl(name, controls, s.quorum.Size()), riskToFeed(name, status.Captures)}
 		zone.Risks = slices.DeleteFunc(risks, func(risk string) bool { return risk == "" })
 		zone.LossSurvived = len(zone.Risks) == 0
 		status.Zones = append(status.Zones, zone)
@@ -85,13 +85,15 @@ func (s *server) describeZones(status *adminapi.Status, controls []adminapi.Cont
 // outside reports whether a node's zone is known to be another than the one that is lost.
 func outside(zone, lost string) bool { return zone != "" && zone != lost }
 
-func (s *server) riskToRanges(lost string, stores []placement.Store) (risk string) {
-	gone := func(id uint64) bool {
-		return id == 0 || id > uint64(len(stores)) || !stores[id-1].Up && !stores[id-1].CutOff || !outside(stores[id-1].Zone, lost)
+// riskToRanges does not count on a store any of whose replicas is far behind or has yet to rejoin, since control does not know which.
+func (s *server) riskToRanges(lost string, stores []adminapi.Store) (risk string) {
+	stays := map[uint64]bool{}
+	for _, store := range stores {
+		stays[store.ID] = (store.Up || store.CutOff) && outside(store.Zone, lost) && store.ToCopy == 0 && len(store.WaitsFor) == 0
 	}
 	s.live.Directory(func(d *directory.Directory) {
-		if n := d.CountVoters(func(a, b uint64) bool { return gone(a) && gone(b) }); n > 0 {
-			risk = fmt.Sprintf("%d ranges have no quorum that is up in other zones", n)
+		if n := d.CountVoters(func(a, b uint64) bool { return !stays[a] && !stays[b] }); n > 0 {
+			risk = fmt.Sprintf("up to %d ranges have no quorum in other zones that is up and has caught up", n)
 		} else if d.Holes() > 0 && d.Len() > 0 {
 			risk = "the replicas of some keys are not known"
 		}

@@ -267,6 +267,9 @@ func (h *Host) Recent(rangeID uint64, q recent.Query) (changes []change.Record, 
 func (h *Host) Stats() Stats {
 	s := h.monitor.stats()
 	s.Load = h.upkeep.meter.last
+	for _, peer := range s.Peers {
+		peer.OutrunReplicas = h.upkeep.outrun[peer.StoreId]
+	}
 	return s
 }
 

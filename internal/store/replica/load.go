@@ -12,6 +12,7 @@ import (
 type load struct {
 	requests uint32 // Since the last upkeep.
 	samples  [][]byte
+	walked   bool // An upkeep has passed under this leadership.
 	// These were last reported.
 	rate  uint32
 	bytes uint64
