@@ -55,6 +55,7 @@ The cost is that a real death amid many stalls is noticed after a second, and no
 
 - **Taking turns at control before a look-up is decoded.** A sender that stalls in the middle of its request would hold the turn. Pacing in the stores needs no such queue.
 - **Judging peers only since the store's own fences lapsed.** Stores still handed over, since a slow oracle's fences reach them at different times.
+- **Shedding whenever the oracle's answers are late.** A slow link or disk makes them late too, and would have had the oracle shed down to its least rate for nothing. A delay that shedding leaves unchanged for 1.5 s is now taken as given.
 - **A budget of keys a second for look-ups,** which we had before. It was right for a healthy control, and far too much for a starved one.
 
 ## Timestamps that ran ahead

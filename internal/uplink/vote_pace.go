@@ -2,9 +2,11 @@ package uplink
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/shed"
 )
 
 // A message costs the oracle as much as dozens of votes do. If stores kept to their usual pace, an oracle that is short of
@@ -16,6 +18,9 @@ const (
 	messagesInFlight, maxGapFactor = 3, 10
 	// The oracle is overloaded once even its quickest answer has taken longer than overloadedAfter, in two overloadPeriods running.
 	overloadedAfter, overloadPeriod = 300 * time.Millisecond, 500 * time.Millisecond
+	// Shedding changes a backlog. A delay that has brought shedding, and has yet stayed within steadyWithin for
+	// steadyPeriods, comes from a slow link or disk. To go on would take the cluster down to its least rate, for nothing.
+	steadyPeriods, steadyWithin = 3, 40 * time.Millisecond
 )
 
 // A votePace spaces one session's messages. Its times count from any fixed moment. It is a pure core.
@@ -24,8 +29,10 @@ type votePace struct {
 	sentAt  time.Duration
 	// unanswered are the messages since the latest one that has had any answer. The oracle reads them in order.
 	unanswered []sentVotes
-	// quickest has the quickest answer of this period and of the last, or noAnswer.
-	quickest  [2]time.Duration
+	// quickest has the quickest answer of this period and of the last few, or noAnswer.
+	quickest [1 + steadyPeriods]time.Duration
+	// base is the delay that is known to be no backlog.
+	base      time.Duration
 	periodEnd time.Duration
 }
 
@@ -57,10 +64,16 @@ func (p *votePace) turnPeriod(now time.Duration) {
 	if now < p.periodEnd {
 		return
 	}
-	if p.quickest[1] = p.quickest[0]; now >= p.periodEnd+overloadPeriod {
-		p.quickest[1] = noAnswer
+	past := p.quickest[1:]
+	if copy(past, p.quickest[:]); now >= p.periodEnd+overloadPeriod {
+		past[0] = noAnswer
 	}
 	p.quickest[0], p.periodEnd = noAnswer, now+overloadPeriod
+	least, most := slices.Min(past), slices.Max(past)
+	if most != noAnswer && most-least <= steadyWithin && least > p.base+overloadedAfter+shed.Onset {
+		p.base = least
+	}
+	p.base = min(p.base, past[0])
 }
 
 // due returns when the next message may be sent, given the least time between two.
@@ -77,5 +90,5 @@ func (p *votePace) overload(now time.Duration) time.Duration {
 	if p.turnPeriod(now); p.quickest[1] == noAnswer {
 		return 0
 	}
-	return max(min(p.quickest[0], p.quickest[1])-overloadedAfter, 0)
+	return max(min(p.quickest[0], p.quickest[1])-p.base-overloadedAfter, 0)
 }

@@ -12,6 +12,8 @@ type starvedOracle struct {
 	perMessage, perVote time.Duration
 	// It stands still for the first stall of each second.
 	stall time.Duration
+	// link is added to each answer, and holds up no other.
+	link time.Duration
 }
 
 // serve returns the longest wait of a vote, and the highest overload that the store reports, in the second half of a minute.
@@ -34,7 +36,7 @@ func (o starvedOracle) serve() (longest, overload time.Duration) {
 				free += o.stall - free%time.Second
 			}
 			free += stores * (o.perMessage + time.Duration(votes)*o.perVote)
-			queue, unsentSince = append(queue, message{pace.tickets - 1, unsentSince, free + oneWay}), now
+			queue, unsentSince = append(queue, message{pace.tickets - 1, unsentSince, free + oneWay + o.link}), now
 		}
 		for ; len(queue) > 0 && queue[0].ready <= now; queue = queue[1:] {
 			pace.answered([]sequence.Answer{{Ticket: queue[0].lastTicket}}, now)
@@ -60,6 +62,8 @@ func TestAnOracleThatIsShortOfCoresGetsFullerMessagesAndShedsOnlyIfThatDoesNotHe
 		"with cores to spare":        {starvedOracle{perMessage: 20 * us, perVote: us / 5}, 45 * ms, false},
 		"half as quick as is needed": {starvedOracle{perMessage: 90 * us, perVote: us / 2}, 250 * ms, false},
 		"with long stalls":           {starvedOracle{perMessage: 20 * us, perVote: us / 5, stall: 600 * ms}, 700 * ms, false},
+		"behind a slow link":         {starvedOracle{perMessage: 20 * us, perVote: us / 5, link: 600 * ms}, time.Second, false},
+		"slow, and behind that link": {starvedOracle{perMessage: 20 * us, perVote: 5 * us / 2, link: 600 * ms}, time.Minute, true},
 		"too slow for the votes":     {starvedOracle{perMessage: 20 * us, perVote: 5 * us / 2}, time.Minute, true},
 	} {
 		if longest, overload := c.oracle.serve(); longest > c.within || (overload > 0) != c.sheds {
