@@ -130,11 +130,10 @@ func TestWhatIsSettledLeavesMemoryAndTheDisk(t *testing.T) {
 	inRig(t, func(r *rig) {
 		a := r.nodes[0]
 		o := a.claim()
-		r.change(func(record *pb.OracleRecord) { record.Mark += 1 << 30 })
 		first, kept := o.commit(), decision{}
-		for range 80 { // Each has about a megabyte.
+		for range 80 {
 			settled := o.last
-			kept = o.stamp(32 << 10)
+			kept = o.stamp(1, megabyte)
 			r.change(func(record *pb.OracleRecord) {
 				record.Timelines = timeline.Chain(record.Timelines).Raise(settled, 0)
 				a.keeper.Tend(record, 0)
@@ -161,6 +160,43 @@ func TestWhatIsSettledLeavesMemoryAndTheDisk(t *testing.T) {
 			r.Errorf("%d bytes are left, and the segments %v", a.keeper.Bytes(), r.latest().Segments)
 		}
 	})
+}
+
+func TestANodeThatFallsBehindDelaysNobodyAndDoesNotFillItsMemory(t *testing.T) {
+	for name, harm := range map[string]func(*node) (heal func()){
+		"its disk hangs": func(n *node) func() {
+			hung := make(chan struct{})
+			n.hung.Store(&hung)
+			return func() { close(hung) }
+		},
+		"it does not hear what is settled": func(n *node) func() {
+			n.cut.Store(n.Local())
+			return func() { n.cut.Store(nil) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, func(r *rig) {
+				o, behind := r.nodes[0].claim(), r.nodes[2].keeper
+				o.commit()
+				heal := harm(r.nodes[2])
+				for range 100 {
+					settled, d := o.last, o.stamp(1, megabyte)
+					r.change(func(record *pb.OracleRecord) { record.Timelines = timeline.Chain(record.Timelines).Raise(settled, 0) })
+					if time.Sleep(trimInterval); o.Durable() < d.number {
+						r.Errorf("batch %d waits for the third node", d.number)
+					}
+				}
+				behind.mu.Lock()
+				if behind.unwrittenBytes > maxUnwrittenBytes+2<<20 || behind.copy.Bytes() > 2*hardLimit(behind.cfg.MaxBytes)+2<<20 {
+					r.Errorf("%d bytes wait for its disk, and its copy has %d", behind.unwrittenBytes, behind.copy.Bytes())
+				}
+				behind.mu.Unlock()
+				heal()
+				r.nodes[1].isolate()
+				o.commit()
+			})
+		})
+	}
 }
 
 // Faults come in the midst of replication, but only one disk is old or empty at a time.

@@ -24,13 +24,17 @@ import (
 const (
 	// messageBytes is about the most that one message between control nodes has.
 	messageBytes = 512 << 10
-	trimInterval = 250 * time.Millisecond
+	// A node takes no more from the oracle while so much waits for its disk.
+	maxUnwrittenBytes = 32 << 20
+	trimInterval      = 250 * time.Millisecond
 	// retryPause separates the looks at something that is awaited, and the attempts on a peer.
 	retryPause = 20 * time.Millisecond
 )
 
 // ErrDeposed says that a later epoch has begun.
 var ErrDeposed = errors.New("a later oracle has taken over the log of decisions")
+
+var errFull = errors.New("this node's copy of the log of decisions is full, since it does not hear what is settled")
 
 // Members is this node's view of control's quorum. See quorum.Quorum.
 type Members interface {
@@ -73,6 +77,8 @@ type Keeper struct {
 	// wholeFrom is the first epoch of which this process has all that the node has ever acknowledged.
 	wholeFrom uint64
 	unwritten []Entry
+	// unwrittenBytes also counts those that are being written.
+	unwrittenBytes int
 	// The files have synced written records, which bring the copy to those heads. The map is replaced, and never changed.
 	records, written uint64
 	synced           Heads
@@ -162,7 +168,7 @@ func (k *Keeper) beWholeFrom(epoch uint64) {
 func (k *Keeper) keepWriting(ctx context.Context) error {
 	for ctx.Err() == nil {
 		k.mu.Lock()
-		entries, heads, grew := k.unwritten, k.copy.Heads(), k.grew.wait()
+		entries, bytes, heads, grew := k.unwritten, k.unwrittenBytes, k.copy.Heads(), k.grew.wait()
 		k.unwritten = nil
 		k.mu.Unlock()
 		if len(entries) == 0 {
@@ -180,7 +186,7 @@ func (k *Keeper) keepWriting(ctx context.Context) error {
 			return err
 		}
 		k.mu.Lock()
-		k.synced, k.written = heads, entries[len(entries)-1].record
+		k.synced, k.written, k.unwrittenBytes = heads, entries[len(entries)-1].record, k.unwrittenBytes-bytes
 		k.wrote.ring()
 		k.mu.Unlock()
 	}
@@ -242,7 +248,7 @@ func (k *Keeper) take(epoch uint64, entries ...Entry) error {
 	}
 	for _, e := range entries {
 		if e.record = k.records + 1; k.copy.Add(e) {
-			k.records, k.unwritten = e.record, append(k.unwritten, e)
+			k.records, k.unwritten, k.unwrittenBytes = e.record, append(k.unwritten, e), k.unwrittenBytes+e.Bytes()
 			k.grew.ring()
 		}
 	}
@@ -342,6 +348,9 @@ func (k *Keeper) checkCluster(id uint64) error {
 
 func (k *Keeper) takeAppends(epoch uint64, stream pb.Decisions_ReplicateServer) error {
 	for {
+		if err := k.awaitRoom(stream.Context()); err != nil {
+			return err
+		}
 		m, err := stream.Recv()
 		if err != nil {
 			return err
@@ -351,6 +360,23 @@ func (k *Keeper) takeAppends(epoch uint64, stream pb.Decisions_ReplicateServer) 
 		}
 		if m.CaughtUp {
 			k.beWholeFrom(epoch)
+		}
+	}
+}
+
+// awaitRoom keeps a node whose disk hangs, or that is cut off from etcd, from filling its memory. The oracle goes on with the third.
+func (k *Keeper) awaitRoom(ctx context.Context) error {
+	for {
+		k.mu.Lock()
+		full, behind, wrote := k.copy.Bytes() > 2*hardLimit(k.cfg.MaxBytes), k.unwrittenBytes > maxUnwrittenBytes, k.wrote.wait()
+		k.mu.Unlock()
+		switch {
+		case full:
+			return errFull
+		case !behind:
+			return nil
+		case !await(ctx, wrote):
+			return ctx.Err()
 		}
 	}
 }

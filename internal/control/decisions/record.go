@@ -85,12 +85,15 @@ func Tend(r *pb.OracleRecord, bytes, maxBytes int, id uint64) {
 	}
 }
 
-// TermsOf returns those of an epoch that has come as far as now. Its copy may outgrow maxBytes a little, since the stores are told in advance.
+// hardLimit is the size from which logged transactions are dropped. It lies above maxBytes, since the stores go on logging for a second.
+func hardLimit(maxBytes int) int { return maxBytes + max(maxBytes/4, 1<<20) }
+
+// TermsOf returns those of an epoch that has come as far as now.
 func TermsOf(r *pb.OracleRecord, epoch uint64, now timestamp.TS, bytes, maxBytes int) sequence.Terms {
 	timelines, s := timeline.Chain(r.Timelines), own(r, epoch)
 	return sequence.Terms{
 		Timeline: timelines.Current(),
-		Logs:     s != nil && bytes < maxBytes+max(maxBytes/4, 1<<20),
+		Logs:     s != nil && bytes < hardLimit(maxBytes),
 		Floor:    max(timestamp.TS(s.GetAfter()), max(timelines.First(), 1)-1),
 		// A restore loads versions that have neither a stamp nor a guard.
 		Complete: logsNew(r) && now > timestamp.TS(r.DecisionLog.LoggedFrom).Add(switchGrace) && !r.Lineage.GetFilling(),

@@ -20,7 +20,9 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/sequence"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -39,6 +41,8 @@ type node struct {
 	*rig
 	index int
 	disk  *vfs.MemFS
+	// hung, if set, is what its syncs wait for.
+	hung atomic.Pointer[chan struct{}]
 	// While it is cut off, it hears nothing from etcd or its peers. A process that runs has the rest.
 	cut      atomic.Pointer[pb.OracleRecord]
 	keeper   *Keeper
@@ -124,7 +128,12 @@ func (s service) Replicate(stream pb.Decisions_ReplicateServer) error {
 }
 
 func (n *node) start() {
-	n.keeper = NewKeeper(Config{FS: n.disk, Dir: "/", Members: n, Record: n, Log: slog.New(slog.DiscardHandler)})
+	files := disk.Watch(n.disk, disk.Hooks{BeforeSync: func() {
+		if hung := n.hung.Load(); hung != nil {
+			<-*hung
+		}
+	}})
+	n.keeper = NewKeeper(Config{FS: files, MaxBytes: 32 << 20, Dir: "/", Members: n, Record: n, Log: slog.New(slog.DiscardHandler)})
 	if err := n.keeper.Load(); err != nil {
 		n.Fatal(err)
 	}
@@ -209,8 +218,8 @@ type decision struct {
 }
 
 // stamp appends a batch of so many transactions, and returns the last.
-func (o *oracle) stamp(count int) (d decision) {
-	b := &sequence.Batch{After: o.last, Fence: o.last + timestamp.TS(2*count+1)}
+func (o *oracle) stamp(count int, guards ...sequence.Guard) (d decision) {
+	b := &sequence.Batch{Guards: guards, After: o.last, Fence: o.last + timestamp.TS(2*count+1)}
 	for range count {
 		d.Start, d.commit, o.last = o.last+1, o.last+2, o.last+2
 		b.Add(d.Name, d.commit, []sequence.Serial{{Store: 1, Incarnation: 1, Number: uint64(d.Start)}})
@@ -218,6 +227,9 @@ func (o *oracle) stamp(count int) (d decision) {
 	o.last, d.number = b.Fence, o.Append(b)
 	return d
 }
+
+// megabyte makes a batch large at little cost.
+var megabyte = sequence.Guard{Span: span.Span{Start: make([]byte, 1<<20)}}
 
 // commit is stamp for one transaction, which must become durable.
 func (o *oracle) commit() decision {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -21,8 +22,12 @@ import (
 // Those batches were durable, so no part has rolled back against them. They need not be all that there were.
 // Their transactions began in an earlier timeline, so every verdict on them is unsure, and the parts ask each other too.
 
-// maxOfferers bounds the capture nodes whose offers are taken.
-const maxOfferers = 1024
+const (
+	// maxOfferers bounds the capture nodes whose offers are taken.
+	maxOfferers = 1024
+	// All offers are forgotten once no capture node has repeated its own for so long. They repeat them until control has been rebuilt.
+	offersLife = 10 * time.Minute
+)
 
 // Offers are the batches that capture nodes have offered. The zero value has none. It is safe for concurrent use.
 type Offers struct {
@@ -31,12 +36,17 @@ type Offers struct {
 	from    map[string]uint64
 	batches map[[2]uint64]*sequence.Batch // By timeline and fence.
 	bytes   int
+	expiry  *time.Timer
 }
 
 // Take takes an offer, and reports whether that node's batches are still wanted.
 func (o *Offers) Take(offer *pb.DecisionOffer) (wanted bool, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.expiry == nil {
+		o.expiry = time.AfterFunc(offersLife, o.forget)
+	}
+	o.expiry.Reset(offersLife)
 	if _, has := o.from[offer.Address]; has || len(o.from) >= maxOfferers {
 		return false, nil
 	}
@@ -65,8 +75,7 @@ func (o *Offers) Of(history timeline.Chain) (batches []*sequence.Batch, from []s
 	return batches, slices.DeleteFunc(slices.Sorted(maps.Keys(o.from)), func(address string) bool { return !history.Has(o.from[address]) })
 }
 
-// Forget frees the offers' memory.
-func (o *Offers) Forget() {
+func (o *Offers) forget() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.from, o.batches, o.bytes = nil, nil, 0
