@@ -128,8 +128,9 @@ func (s *stream) pump() {
 		encoded, err := proto.Marshal(s.session.Next())
 		must(err)
 		s.inFlight++
+		unguarded := s.p.unguarded
 		w.carry(s.p.index, s.c.index, encoded, func() {
-			s.backlog = append(s.backlog, func() { s.receive(encoded) })
+			s.backlog = append(s.backlog, func() { s.receive(encoded, unguarded) })
 			s.c.catchUp()
 		})
 	}
@@ -151,7 +152,7 @@ func (c *capture) catchUp() {
 	}
 }
 
-func (s *stream) receive(encoded []byte) {
+func (s *stream) receive(encoded []byte, unguarded timestamp.TS) {
 	c, w := s.c, s.c.w
 	s.inFlight--
 	s.heardAt = w.now
@@ -175,6 +176,9 @@ func (s *stream) receive(encoded []byte) {
 		return
 	}
 	must(err)
+	if c.core.Unvouched() < unguarded {
+		object("a guard is false: capture has not heard that store %d is past its guards at %d", s.p.store, unguarded)
+	}
 	if len(requests) > 0 {
 		s.toStore(func() { s.session.Subscribe(requests) })
 	}

@@ -24,8 +24,10 @@ type decisions struct {
 	forgets     bool
 
 	// These are for the audit.
-	guards []loggedGuard
-	joined map[timestamp.TS]bool // The stamps in complete batches.
+	guards   []loggedGuard
+	joined   map[timestamp.TS]bool // The stamps in complete batches.
+	unsynced map[timestamp.TS]bool
+	denied   map[sequence.Name]bool // By a verdict that was sure.
 }
 
 // A loggedGuard is a guard or a gap. It holds capture from from on, until its keys are resolved to until.
@@ -52,14 +54,17 @@ type segment struct {
 // RunWithLog is [Run] with a log of decisions that is switched on and off, capture nodes that join it, and nodes that stall.
 func RunWithLog(seed uint64, logf func(format string, args ...any)) Result {
 	w := newWorld(seed, logf)
-	w.decisions = decisions{setting: &pb.DecisionLog{}, joined: map[timestamp.TS]bool{}, forgets: seed%5 == 0}
+	w.decisions = decisions{setting: &pb.DecisionLog{}, forgets: seed%5 == 0,
+		joined: map[timestamp.TS]bool{}, unsynced: map[timestamp.TS]bool{}, denied: map[sequence.Name]bool{}}
 	w.startSequencing(pick(w, 0, 0, 0, 29, 100))
 	// With few two-phase writers the join is mostly ahead, and with many a store takes a guard of all keys.
 	w.twoPhaseOdds, w.maxRanges = pick(w, 2, 2, 10, 50), pick(w, 6, 6, 6, 40)
 	return w.play(func() {
 		w.switchLog(pick(w, pb.DecisionLog_MODE_ON, pb.DecisionLog_MODE_ON, pb.DecisionLog_MODE_SHADOW, pb.DecisionLog_MODE_OFF))
 		w.build()
-		w.spawn(func(a *actor) { a.harmWith(w.harmSetting, w.slowDownLog, w.beginTimeline, w.cutFromLog) })
+		w.spawn(func(a *actor) {
+			a.harmWith(w.harmSetting, w.slowDownLog, w.beginTimeline, w.cutFromLog, w.overtakeVotes, w.replaceAmidSync)
+		})
 		if w.oneIn(2) {
 			w.startStalls()
 		}
@@ -88,6 +93,24 @@ func (w *world) slowDownLog(*machine) func() {
 	w.slowLog = w.upTo(pick(w, 30*ms, 400*ms))
 	w.note("log: slow disks", w.slowLog)
 	return func() { w.slowLog = 0 }
+}
+
+// overtakeVotes has a store lose its ranges while its votes are on their way, so that its successors' questions come first.
+func (w *world) overtakeVotes(m *machine) func() {
+	w.note("log: votes overtaken", m.id)
+	m.slowSession = time.Second
+	w.after(w.upTo(100*ms), func() { w.harm(pick(w, w.isolate, w.crashOne), m) })
+	return func() { m.slowSession = 0 }
+}
+
+func (w *world) replaceAmidSync(m *machine) func() {
+	w.slowLog = 400 * ms
+	w.after(w.upTo(100*ms), func() {
+		w.slowLog = 0
+		w.replaceOracle(m)
+		w.breakSession(m)
+	})
+	return nil
 }
 
 // beginTimeline restarts all control nodes, so that the verdicts on all open transactions are unsure. It may set their disks back too.
@@ -161,12 +184,16 @@ func (o *office) Append(b *sequence.Batch) uint64 {
 	w := o.w
 	for _, g := range b.Guards {
 		w.guards = append(w.guards, loggedGuard{g.Span, b.Fence, b.Fence.Add(g.Life)})
-		w.count(map[bool]string{false: "log: guards of a range", true: "log: guards of all keys"}[len(g.Span.Start)+len(g.Span.End) == 0 && len(w.control.known) > 1], 1)
+		w.count(map[bool]string{false: "log: guards of a range", true: "log: guards of all keys"}[len(g.Span.Start)+len(g.Span.End) == 0 && len(w.control.ranges()) > 1], 1)
 	}
 	for stamp := range b.Stamps() {
-		w.joined[stamp] = b.Complete
+		w.joined[stamp], w.unsynced[stamp] = b.Complete, true
 	}
-	b.Find(0, timestamp.Max, func(sequence.Name) bool { return true }, func(name sequence.Name, stamp timestamp.TS) { w.stamps[name.Start] = stamp })
+	b.Find(0, timestamp.Max, func(sequence.Name) bool { return true }, func(name sequence.Name, stamp timestamp.TS) {
+		if w.stamps[name.Start] = stamp; w.denied[name] && !o.ended {
+			object("a verdict is false: %d is stamped %d, after a part was told that it never would be", name.Start, stamp)
+		}
+	})
 	if o.ended {
 		return math.MaxUint64
 	}
@@ -175,6 +202,9 @@ func (o *office) Append(b *sequence.Batch) uint64 {
 	o.syncedAt = max(o.syncedAt, w.now+2*w.latency()+w.slowLog)
 	w.after(o.syncedAt-w.now, func() {
 		if !o.ended {
+			for stamp := range b.Stamps() {
+				delete(w.unsynced, stamp)
+			}
 			o.durable = number
 			o.step()
 		}
@@ -198,10 +228,8 @@ func (o *office) Ask(names []sequence.Name, then func([]sequence.Verdict)) {
 		verdicts := make([]sequence.Verdict, len(names))
 		for i, name := range names {
 			v := &verdicts[i]
-			for _, earlier := range w.offices[:slices.Index(w.offices, o)+1] {
-				for _, b := range earlier.batches {
-					b.Find(name.Start, name.Start, func(n sequence.Name) bool { return n == name }, func(_ sequence.Name, stamp timestamp.TS) { v.Commit = stamp })
-				}
+			for _, b := range o.epochOf(name.Start).batches {
+				b.Find(name.Start, name.Start, func(n sequence.Name) bool { return n == name }, func(_ sequence.Name, stamp timestamp.TS) { v.Commit = stamp })
 			}
 			v.Unsure = name.Start <= unsureUntil
 			w.count("log: verdicts, "+map[bool]string{false: "sure", true: "unsure"}[v.Unsure]+map[bool]string{false: " of none", true: " of a stamp"}[v.Commit != 0], 1)
@@ -209,6 +237,29 @@ func (o *office) Ask(names []sequence.Name, then func([]sequence.Verdict)) {
 		then(verdicts)
 	})
 	w.after(w.latency(), o.answer)
+}
+
+// epochOf returns the office in which a transaction began, as far as this one knows. A question looks in no other's segment.
+func (o *office) epochOf(start timestamp.TS) *office {
+	i := slices.Index(o.w.offices, o)
+	for i > 0 && start <= o.w.offices[i].floor {
+		i--
+	}
+	return o.w.offices[i]
+}
+
+// auditAnswers demands that no store hears of a stamp before it is durable, and notes the verdicts.
+func (s *session) auditAnswers(m *sequence.Down) {
+	w := s.p.w
+	for _, a := range m.Answers {
+		if w.unsynced[a.Commit] {
+			object("a stamp is not on disk: store %d is told of %d", s.p.store, a.Commit)
+		}
+	}
+	for i, v := range m.Verdicts {
+		w.denied[s.questions[i]] = w.denied[s.questions[i]] || v == sequence.Verdict{}
+	}
+	s.questions = s.questions[len(m.Verdicts):]
 }
 
 // answer gives the verdicts that are due, once all earlier segments have ended.

@@ -87,7 +87,8 @@ type session struct {
 	office       *office
 	upAt, downAt time.Duration
 	closed       bool
-	starts       []timestamp.TS // Of its votes, by ticket.
+	starts       []timestamp.TS  // Of its votes, by ticket.
+	questions    []sequence.Name // Those that are unanswered.
 }
 
 // keepSession opens a session if the store has none. It may take a while to leave a deposed oracle.
@@ -118,6 +119,7 @@ func (s *session) Send(m *sequence.Up) {
 		s.starts = append(s.starts, v.Start)
 		s.p.w.auditVote(v)
 	}
+	s.questions = append(s.questions, m.Questions...)
 	s.carry(&s.upAt, func() {
 		must(s.office.sequencer.Hear(s, m, s.p.w.now))
 		s.office.step()
@@ -128,6 +130,7 @@ func (s *session) sendDown(m *sequence.Down) {
 	if s.p == nil {
 		return
 	}
+	s.auditAnswers(m)
 	for _, a := range m.Answers {
 		if a.Commit != 0 {
 			s.p.w.stamps[s.starts[a.Ticket]] = a.Commit
