@@ -109,6 +109,7 @@ func (w *world) replaceAmidSync(m *machine) func() {
 		w.slowLog = 0
 		w.replaceOracle(m)
 		w.breakSession(m)
+		w.after(w.upTo(100*ms), func() { w.harm(w.crashOne, m) }) // Its successors may still be with the old oracle.
 	})
 	return nil
 }
@@ -193,6 +194,9 @@ func (o *office) Append(b *sequence.Batch) uint64 {
 		if w.stamps[name.Start] = stamp; w.denied[name] && !o.ended {
 			object("a verdict is false: %d is stamped %d, after a part was told that it never would be", name.Start, stamp)
 		}
+		if o.epochOf(name.Start) != o {
+			object("a stamp is false: that of %d is in a later segment than any question would look in", name.Start)
+		}
 	})
 	if o.ended {
 		return math.MaxUint64
@@ -257,7 +261,11 @@ func (s *session) auditAnswers(m *sequence.Down) {
 		}
 	}
 	for i, v := range m.Verdicts {
-		w.denied[s.questions[i]] = w.denied[s.questions[i]] || v == sequence.Verdict{}
+		name := s.questions[i]
+		if !v.Later && name.Start > s.office.latest() {
+			object("a verdict is false: an oracle answers for %d, which only a later one can stamp", name.Start)
+		}
+		w.denied[name] = w.denied[name] || v == sequence.Verdict{}
 	}
 	s.questions = s.questions[len(m.Verdicts):]
 }
