@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -54,7 +55,7 @@ type segment struct {
 // RunWithLog is [Run] with a log of decisions that is switched on and off, capture nodes that join it, and nodes that stall.
 func RunWithLog(seed uint64, logf func(format string, args ...any)) Result {
 	w := newWorld(seed, logf)
-	w.decisions = decisions{setting: &pb.DecisionLog{}, forgets: seed%5 == 0,
+	w.decisions = decisions{setting: &pb.DecisionLog{}, forgets: seed%4 == 0,
 		joined: map[timestamp.TS]bool{}, unsynced: map[timestamp.TS]bool{}, denied: map[sequence.Name]bool{}}
 	w.startSequencing(pick(w, 0, 0, 0, 29, 100))
 	// With few two-phase writers the join is mostly ahead, and with many a store takes a guard of all keys.
@@ -115,7 +116,23 @@ func (w *world) replaceAmidSync(m *machine) func() {
 }
 
 // beginTimeline restarts all control nodes, so that the verdicts on all open transactions are unsure. It may set their disks back too.
+// That comes while stamps are on their way to one store, or to all.
 func (w *world) beginTimeline(m *machine) func() {
+	slowed := pick(w, []*machine{m}, w.machines)
+	for _, m := range slowed {
+		m.slowSession = 60 * ms
+	}
+	w.after(200*ms, func() {
+		w.restartControl(m)
+		for _, m := range slowed {
+			m.slowSession = 0
+			w.breakSession(m)
+		}
+	})
+	return nil
+}
+
+func (w *world) restartControl(m *machine) {
 	w.note("log: timelines")
 	w.replaceOracle(m)
 	w.unsureUntil = w.office.floor
@@ -125,7 +142,6 @@ func (w *world) beginTimeline(m *machine) func() {
 			o.batches, o.ended = nil, true
 		}
 	}
-	return nil
 }
 
 // beginSegment follows the making of an office. Until the office has ended its predecessor's segment, that may grow.
@@ -259,6 +275,10 @@ func (s *session) auditAnswers(m *sequence.Down) {
 		if w.unsynced[a.Commit] {
 			object("a stamp is not on disk: store %d is told of %d", s.p.store, a.Commit)
 		}
+		_, logged := w.joined[a.Commit]
+		if a.Commit != 0 && (logged != (s.votes[a.Ticket].Serial != 0) || !logged && w.inCompleteBatch(a.Commit)) {
+			object("a stamp is false: %d is in the log, or not, although its vote or its batch says otherwise", a.Commit)
+		}
 	}
 	for i, v := range m.Verdicts {
 		name := s.questions[i]
@@ -268,6 +288,25 @@ func (s *session) auditAnswers(m *sequence.Down) {
 		w.denied[name] = w.denied[name] || v == sequence.Verdict{}
 	}
 	s.questions = s.questions[len(m.Verdicts):]
+}
+
+func (w *world) inCompleteBatch(ts timestamp.TS) bool {
+	return slices.ContainsFunc(w.offices, func(o *office) bool { return o.logging && o.gap.End < ts && ts <= o.latest() })
+}
+
+// auditLog demands that each transaction whose stamp is still in the log has committed, unless it would have left no version. It follows settle.
+func (w *world) auditLog() {
+	for _, t := range w.sent {
+		record, start := &w.history.Txns[t.slot], timestamp.TS(t.start)
+		if w.setting == nil || len(record.Writes) == 0 || record.Outcome == history.Committed || record.Settled == history.Committed {
+			continue
+		}
+		for _, b := range w.office.epochOf(start).batches {
+			b.Find(start, start, func(sequence.Name) bool { return true }, func(_ sequence.Name, stamp timestamp.TS) {
+				object("a stamp is false: the log has %d for %d, which did not commit", stamp, start)
+			})
+		}
+	}
 }
 
 // answer gives the verdicts that are due, once all earlier segments have ended.

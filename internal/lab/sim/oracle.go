@@ -87,7 +87,7 @@ type session struct {
 	office       *office
 	upAt, downAt time.Duration
 	closed       bool
-	starts       []timestamp.TS  // Of its votes, by ticket.
+	votes        []sequence.Vote // By ticket.
 	questions    []sequence.Name // Those that are unanswered.
 }
 
@@ -116,7 +116,7 @@ func (s *session) carry(freeAt *time.Duration, deliver func()) {
 // Send implements sequence.Link. What was sent may arrive even after the store has closed the session.
 func (s *session) Send(m *sequence.Up) {
 	for _, v := range m.Votes {
-		s.starts = append(s.starts, v.Start)
+		s.votes = append(s.votes, v)
 		s.p.w.auditVote(v)
 	}
 	s.questions = append(s.questions, m.Questions...)
@@ -133,7 +133,7 @@ func (s *session) sendDown(m *sequence.Down) {
 	s.auditAnswers(m)
 	for _, a := range m.Answers {
 		if a.Commit != 0 {
-			s.p.w.stamps[s.starts[a.Ticket]] = a.Commit
+			s.p.w.stamps[s.votes[a.Ticket].Start] = a.Commit
 			if s.office.deposed() {
 				s.p.w.count("stamps of a deposed oracle", 1)
 			}
