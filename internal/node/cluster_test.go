@@ -28,7 +28,7 @@ var atMost = map[certs.Role]*regexp.Regexp{
 	certs.Node:     regexp.MustCompile(``),
 	certs.Admin:    regexp.MustCompile(`^[A-Z]+ /(v1/|commits$|debug/|assets/|healthz|livez|readyz|metrics|overview|\{\$\})|^/(grpc\.health|pdpb|etcdserverpb\.(KV|Cluster/MemberList)|tikvpb|rangefeed\.v1\.(Feed|Backups|Bulk))\b`),
 	certs.Writer:   regexp.MustCompile(`^GET /(healthz|livez|readyz|v1/kv)$|^POST /(v1/txn|commits)$|^/(grpc\.health|pdpb|etcdserverpb\.(KV|Cluster/MemberList)|tikvpb)\b`),
-	certs.Consumer: regexp.MustCompile(`^GET /(healthz|livez|readyz|v1/feed|v1/now|v1/clock|v1/audit)$|^[A-Z]+ /v1/consumers|^/(grpc\.health|rangefeed\.v1\.Feed)\b`),
+	certs.Consumer: regexp.MustCompile(`^GET /(healthz|livez|readyz|v1/feed|v1/now|v1/clock|v1/audit)$|^[A-Z]+ /v1/consumers|^POST /v1/groups/|^/(grpc\.health|rangefeed\.v1\.Feed)\b`),
 	certs.Monitor:  regexp.MustCompile(`^GET /(healthz|livez|readyz|metrics|v1/status|v1/ranges|overview|assets/.*|\{\$\})$|^/grpc\.health\b`),
 }
 

@@ -1,6 +1,7 @@
 package cursor
 
 import (
+	"math/rand/v2"
 	"sort"
 	"time"
 
@@ -182,6 +183,9 @@ func (c *cursor) measureShare() {
 func (c *cursor) followerPollTime() time.Duration {
 	return min(max(pollInterval, time.Duration(c.source.router.size.Load())*pollPerInbox), change.QuietInterval)
 }
+
+// Jittered shortens a period by up to a quarter. Feeds that have begun together would otherwise all wake together, and hold up the seals.
+func Jittered(period time.Duration) time.Duration { return period - rand.N(period/4+1) }
 
 // gainsLittle reports whether the log will soon come to the checkpoint of the cursor's own keys.
 // To get ahead of the log takes a pass over all the waiting changes, which a crowd cannot afford for so little.
