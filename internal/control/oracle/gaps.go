@@ -18,6 +18,12 @@ func (o *Oracle) Gap() sequence.Gap {
 	return o.relay.gap
 }
 
+func (r *relay) hearGap(gap sequence.Gap) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.gap = r.gap.Later(gap)
+}
+
 func (t *term) latestGap() sequence.Gap {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"context"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -40,5 +42,21 @@ func TestAGapReachesEveryTimestampButThoseThatAreLogged(t *testing.T) {
 	o.term.Store(nil)
 	if got := sequence.GapOf(o.Gap().Name(&pb.TimestampsResponse{Last: uint64(fence)})); got.End >= floor {
 		t.Errorf("a node that knows of no gap names %+v", got)
+	}
+}
+
+// A store that got a timestamp beyond the gap would take the log to be on, and ask for guards that an older release never answers.
+func TestTheLastGapOutlivesItsOracle(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	o, ended := New(Config{Quorum: startQuorum(t), Address: "127.0.0.1:1", Log: slog.New(slog.DiscardHandler)}), make(chan struct{})
+	go func() {
+		defer close(ended)
+		o.Run(ctx, func(context.Context) {})
+	}()
+	ts, err := o.Next(ctx, 1)
+	cancel()
+	if <-ended; err != nil || o.Gap().End < ts {
+		t.Errorf("the gap is %+v, after %d was handed out: %v", o.Gap(), ts, err)
 	}
 }
