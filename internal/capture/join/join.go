@@ -32,7 +32,7 @@ const MaxLead = 5 * time.Second
 const partsShare = 4
 
 // A Frontier is what the stores have promised. None of its timestamps ever falls, and they may rise between two calls.
-// The Core must have been told of all changes at or below a resolved timestamp, with Arrived.
+// The Core must have been told of all changes at or below a resolved timestamp, with Arrived. A method may see to that before it returns.
 type Frontier interface {
 	// Checkpoint returns the timestamp that all keys are resolved to.
 	Checkpoint() timestamp.TS
@@ -247,7 +247,7 @@ func (c *Core) Advance(f Frontier, shadow bool) (Step, error) {
 	if ts, unconfirmed := c.ledger.close(c.frontier); unconfirmed {
 		return Step{}, &Difference{TS: ts, Frontier: c.frontier, Position: c.position}
 	}
-	c.parts.expire(c.frontier)
+	c.parts.expire(max(c.head, c.frontier))
 	c.guards.expire(c.frontier)
 	for len(c.ready) > 0 && c.ready[0].fence <= max(c.frontier, c.blindTo) {
 		c.dropStretch()

@@ -57,7 +57,8 @@ func ReadFrame(store uint64, m *pb.PartsFrame) (*Frame, error) {
 
 func (f *Frame) next() uint64 { return f.first + uint64(len(f.ends)) }
 
-func (f *Frame) bytes() int { return frameBytes + cap(f.changes) + 4*cap(f.ends) }
+// Bytes returns about how much memory the frame holds.
+func (f *Frame) Bytes() int { return frameBytes + cap(f.changes) + 4*cap(f.ends) }
 
 // parts holds the frames that have a part without a decision. Serials are dense, so it needs no entry for each part.
 type parts struct {
@@ -74,6 +75,11 @@ type slot struct {
 
 // search returns the index of the first slot that ends after a serial. It runs for each part of the whole cluster.
 func search(slots []slot, serial uint64) int {
+	// Most are in the last few frames, which follow many that are kept for a dropped part.
+	const recent = 8
+	if from := len(slots) - recent; from > 0 && slots[from].next <= serial {
+		return from + search(slots[from:], serial)
+	}
 	return sort.Search(len(slots), func(i int) bool { return slots[i].next > serial })
 }
 
@@ -88,7 +94,7 @@ func (p *parts) add(f *Frame, now timestamp.TS) {
 	} else if f.first < (*frames)[len(*frames)-1].next {
 		return
 	}
-	*frames, p.bytes = append(*frames, slot{f.next(), f}), p.bytes+f.bytes()
+	*frames, p.bytes = append(*frames, slot{f.next(), f}), p.bytes+f.Bytes()
 	f.heardAt, f.place = now, p.byAge.PushBack(f)
 }
 
@@ -128,15 +134,15 @@ func (p *parts) drop(f *Frame) {
 		delete(p.sources, f.source)
 	}
 	p.byAge.Remove(f.place)
-	p.bytes -= f.bytes()
+	p.bytes -= f.Bytes()
 }
 
 func (p *parts) oldest() *Frame { return p.byAge.Front().Value.(*Frame) }
 
 func (p *parts) dropOldest() { p.drop(p.oldest()) }
 
-func (p *parts) expire(frontier timestamp.TS) {
-	for p.byAge.Len() > 0 && p.oldest().heardAt.Add(partLife) < frontier {
+func (p *parts) expire(now timestamp.TS) {
+	for p.byAge.Len() > 0 && p.oldest().heardAt.Add(partLife) < now {
 		p.dropOldest()
 	}
 }

@@ -68,7 +68,7 @@ func (ref *reference) advance(f Frontier, shadow bool) timestamp.TS {
 				case commit <= ref.frontier:
 				case !heard:
 					limit = min(limit, commit-1)
-				case heardAt.Add(partLife) < ref.frontier:
+				case heardAt.Add(partLife) < max(ref.head, ref.frontier):
 					ref.expired = true
 				}
 			}

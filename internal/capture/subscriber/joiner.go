@@ -1,6 +1,7 @@
 package subscriber
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -18,6 +19,9 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
+// stepRest lets one step take many inputs. The shard rests for as long between two seals.
+const stepRest = time.Millisecond
+
 // JoinConfig lets a Subscriber run ahead of its frontier, while the cluster's log of decisions is on. Its Span must be all keys.
 type JoinConfig struct {
 	// Bytes is the join's memory.
@@ -32,11 +36,12 @@ type JoinConfig struct {
 	Metrics *JoinMetrics
 }
 
-// A joiner is the shell of a join.Core. The stores' goroutines and the log's give it their input, and one of its own advances it.
+// A joiner is the shell of a join.Core. The stores' goroutines and the log's leave their input in an inbox, and one of its own does the work.
 type joiner struct {
-	sub  *Subscriber
-	cfg  JoinConfig
-	wake chan struct{}
+	sub   *Subscriber
+	cfg   JoinConfig
+	wake  chan struct{}
+	inbox inbox
 	// hold is a join.Hold, which says what input is worth a wake.
 	hold       atomic.Int32
 	checkpoint atomic.Uint64
@@ -56,8 +61,10 @@ type joiner struct {
 func newJoiner(s *Subscriber) *joiner {
 	j := &joiner{sub: s, cfg: s.cfg.Join, wake: make(chan struct{}, 1), switched: make(chan struct{})}
 	if j.cfg.Decisions != nil {
-		j.core = join.New(j.cfg.Bytes)
+		j.inbox.maxBytes = j.cfg.Bytes / inboxShare
+		j.core = join.New(j.cfg.Bytes - j.inbox.maxBytes)
 	}
+	j.idle.Store(true)
 	return j
 }
 
@@ -80,7 +87,7 @@ func (j *joiner) setModeLocked(mode pb.DecisionLog_Mode) {
 	} else if j.wanted == nil {
 		j.wanted, j.unwant = context.WithCancel(context.Background())
 	}
-	j.idle.Store(false)
+	j.idle.Store(j.core == nil)
 	close(j.switched)
 	j.mode, j.switched = mode, make(chan struct{})
 }
@@ -130,7 +137,7 @@ func (j *joiner) takeParts(store uint64, m *pb.PartsFrame) error {
 		j.sub.cfg.Log.Warn("the stream of parts from a store failed; reconnecting", "store", store, "error", err)
 		return err
 	}
-	j.feed(func(c *join.Core) error { c.Parts(frame); return nil })
+	j.put(frame.Bytes(), func(in *input) { in.frames = append(in.frames, frame) })
 	j.nudgeIf(join.HoldPart)
 	return nil
 }
@@ -138,14 +145,21 @@ func (j *joiner) takeParts(store uint64, m *pb.PartsFrame) error {
 func (j *joiner) takeBatch(b *sequence.Batch) {
 	// Another timeline may have undone what an earlier one stamped.
 	if b.Timeline == j.sub.cfg.Timeline {
-		j.feed(func(c *join.Core) error { c.Batch(b); return nil })
+		j.put(b.Bytes(), func(in *input) { in.batches = append(in.batches, b) })
 		j.nudge()
 	}
 }
 
 // arrived takes a store's changes, between their delivery and the frame's effect on the frontier.
 func (j *joiner) arrived(changes change.Block) {
-	j.feed(func(c *join.Core) error { return c.Arrived(changes) })
+	j.put(cap(changes), func(in *input) { in.arrivals = append(in.arrivals, changes) })
+}
+
+// put does the work itself only if the joiner's goroutine sleeps for good, or is far behind.
+func (j *joiner) put(bytes int, add func(*input)) {
+	if full := j.inbox.put(bytes, add); full || j.idle.Load() {
+		j.feed(j.inbox.drainInto)
+	}
 }
 
 // resolved follows each frame's effect on the frontier.
@@ -162,6 +176,7 @@ func (j *joiner) feed(f func(*join.Core) error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.core == nil {
+		j.inbox.discard()
 		return
 	}
 	if d, differs := errors.AsType[*join.Difference](f(j.core)); differs {
@@ -209,13 +224,19 @@ func (j *joiner) run(ctx context.Context) error {
 		if err := j.announce(step); err != nil {
 			return err
 		}
+		sleep.For(ctx, stepRest)
 	}
 }
 
 func (j *joiner) advance(meter *joinMeter) (step join.Step, _ *join.Difference) {
 	j.hold.Store(int32(join.Holds))
 	j.feed(func(c *join.Core) (err error) {
-		if step, err = c.Advance(frontierOf{j.sub}, j.mode != pb.DecisionLog_MODE_ON); err == nil {
+		if err = j.inbox.drainInto(c); err != nil {
+			return err
+		}
+		f := &frontierOf{joiner: j}
+		step, err = c.Advance(f, j.mode != pb.DecisionLog_MODE_ON)
+		if err = cmp.Or(f.err, err); err == nil {
 			meter.note(c, step, j.mode != pb.DecisionLog_MODE_OFF, time.Now())
 			j.idle.Store(j.mode == pb.DecisionLog_MODE_OFF && step.Frontier > step.Head.Add(join.MaxLead) && c.Bytes() == 0)
 		}
@@ -244,16 +265,23 @@ func (j *joiner) announce(step join.Step) error {
 func (s *Subscriber) Joined() timestamp.TS { return timestamp.TS(s.joiner.checkpoint.Load()) }
 
 // frontierOf is a join.Frontier that holds up the stores' streams for one question at a time.
-type frontierOf struct{ *Subscriber }
-
-func (f frontierOf) Resolved(sp span.Span) timestamp.TS {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.core.Resolved(sp)
+type frontierOf struct {
+	*joiner
+	err error
 }
 
-func (f frontierOf) Unvouched() timestamp.TS {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.core.Unvouched()
+// ask first reads the frontier, and then tells the core of the changes that came before that.
+func (f *frontierOf) ask(question func(*Core) timestamp.TS) timestamp.TS {
+	f.sub.mu.Lock()
+	ts := question(f.sub.core)
+	f.sub.mu.Unlock()
+	f.err = cmp.Or(f.err, f.inbox.drainArrivalsInto(f.core))
+	return ts
+}
+
+func (f *frontierOf) Checkpoint() timestamp.TS { return f.ask((*Core).Checkpoint) }
+func (f *frontierOf) Unvouched() timestamp.TS  { return f.ask((*Core).Unvouched) }
+
+func (f *frontierOf) Resolved(sp span.Span) timestamp.TS {
+	return f.ask(func(c *Core) timestamp.TS { return c.Resolved(sp) })
 }
