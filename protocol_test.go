@@ -24,6 +24,8 @@ var gated = map[string]string{
 	"CheckpointWaits.straggler":     "capture/report.go",
 	"PeerStats.echo_millis":         "store/chores.go",
 	"PeerStats.outrun_replicas":     "store/chores.go",
+	"CheckpointWaits.lag":           "capture/report.go",
+	"StoreStats.zone":               "store/chores.go",
 	"StoreStats.load":               "store/chores.go",
 	"ImportsRecord.since_founding":  "control/imports.go",
 	"StoreStats.loop_delay_micros":  "store/loop_delay.go",

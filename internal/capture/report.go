@@ -49,6 +49,7 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	var changesPerSecond, counted uint64
+	var recentLags lagWindow
 	for countedAt := time.Now(); ; {
 		stats, oldest := p.shard.Stats(), p.intake.Oldest(span.Span{})
 		if elapsed := time.Since(countedAt); elapsed >= time.Second {
@@ -60,8 +61,8 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 			r.BacklogBytes = p.shard.Backlog(timestamp.TS(r.GetCheckpoint()))
 		}
 		waits := p.intake.current.Load().Waits()
-		if c.node.Version.Active() < version.Fourth {
-			waits.Straggler = nil
+		if waits.Lag = recentLags.add(c.lag.buckets()); c.node.Version.Active() < version.Fourth {
+			waits.Straggler, waits.Lag = nil, nil
 		}
 		blocker := cursor.BlockerOf(oldest)
 		c.link.Reporter().SetCapture(&pb.CaptureState{

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,12 +9,32 @@ import (
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func errNoZone(name string) error {
 	return httpapi.NotFound("no node is in zone %q: `rangefeed status` lists the zones", name)
+}
+
+// recordZones is a duty. It makes up for the zones that stores gave while control ran a release which ignored them.
+func (s *server) recordZones(ctx context.Context) error {
+	missing := map[uint64]string{}
+	for _, e := range s.roster.Local().Stores {
+		if zone := s.live.Stats(e.Info.Id).GetZone(); e.Info.Zone == "" && zone != "" && len(zone) <= maxNameBytes {
+			missing[e.Info.Id] = zone
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+		for _, id := range slices.Sorted(maps.Keys(missing)) {
+			roster.AddZone(r, id, missing[id])
+		}
+		return nil
+	})
 }
 
 // peerInBetterZone returns a peer that could take the oracle's place, if this node has that, and its zone is to lead nothing.

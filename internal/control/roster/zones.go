@@ -9,6 +9,14 @@ import (
 // ErrNoZone refuses a store that would end the spreading of replicas over zones.
 var ErrNoZone = errors.New("all other stores have a zone, and replicas are spread over zones only while every store has one: start this store with --zone")
 
+// AddZone gives a store a zone, unless it has one.
+func AddZone(r *pb.RosterRecord, id uint64, zone string) {
+	if s := Find(r, id); s != nil && !s.Gone() && s.Zone == "" {
+		r.Version++
+		s.Zone, s.Version = zone, r.Version
+	}
+}
+
 // zoneBytes is what a zone adds to an entry.
 func zoneBytes(zone string) int {
 	const tagAndLength = 4

@@ -23,6 +23,7 @@ type overview struct {
 	UnderReplicated  int                 `json:"under_replicated"`
 	Racks            int                 `json:"racks"`
 	Zones            []zone              `json:"zones"`
+	Lag              string              `json:"lag"` // Empty if nothing has been committed lately.
 	ChangesPerSecond uint64              `json:"changes_per_second"`
 	HistoryMs        *int64              `json:"history_ms"` // Nil while nothing has been collected.
 	History          []sample            `json:"history"`
@@ -62,7 +63,7 @@ type capture struct {
 func (h *history) overview(r Reading) *overview {
 	o := &overview{
 		At: r.Now.Time().UnixMilli(), Ready: r.Ready, Oracle: r.Oracle, Verdict: r.judge(),
-		Ranges: r.Ranges, Leaderless: r.Leaderless, UnderReplicated: r.UnderReplicated, Racks: r.Racks, Zones: r.zones(),
+		Ranges: r.Ranges, Leaderless: r.Leaderless, UnderReplicated: r.UnderReplicated, Racks: r.Racks, Zones: r.zones(), Lag: r.DescribeLag(),
 		History: append(slices.Clone(h.samples), r.sample()), Consumers: h.consumers(r), Sinks: r.sinks(),
 		Cells: []cell{}, Stores: []store{}, Captures: []capture{},
 		ClusterVersion: r.ClusterVersion, Builds: r.Builds,

@@ -24,7 +24,7 @@ function drawTiles(o) {
   const up = o.stores.filter(s => s.up).length;
   $("tiles").replaceChildren(
     lag == null ? tile("Checkpoint lag", "–", "no capture node is up")
-      : tile("Checkpoint lag", duration(lag), `worst on the chart: ${duration(Math.max(...lags))}`, tone(lag)),
+      : tile("Checkpoint lag", duration(lag), o.lag ? `last 10 s: ${o.lag}` : `worst on the chart: ${duration(Math.max(...lags))}`, tone(lag)),
     tile("Changes checkpointed a second", count(o.changes_per_second), `${count(o.stores.reduce((n, s) => n + s.requests_per_second, 0))} requests a second`),
     tile("Ranges with a leader", count(Math.max(0, o.ranges - o.leaderless)), `of ${count(o.ranges)}; ${count(o.under_replicated)} under-replicated`,
       o.leaderless ? "bad" : o.under_replicated ? "slow" : ""),
