@@ -34,7 +34,7 @@ Every link of the chain is cut, since any one of them could be the trigger anoth
 
 | Link | Change | What it gains by itself |
 |---|---|---|
-| 1 | A store has about three messages of votes unanswered, so a slow oracle gets fewer and fuller ones. If even its quickest answers stay over 300 ms, it sheds | The votes that wait stay bounded in the test of a slow oracle |
+| 1 | A store has about three messages of votes unanswered, so a slow oracle gets fewer and fuller ones. If even its quickest answers stay over two seconds, it sheds | The votes that wait stay bounded in the test of a slow oracle |
 | 1 | Control reads its records from memory. Any read of etcd waits while its database is synced | The oracle no longer stands still for up to ten syncs a second |
 | 1, 4 | Control lets 2 MiB of garbage gather for each store | Collection, assists and scavenging were 29% of a calm oracle. The cost is 800 MiB with 400 stores |
 | 2 | While a control node is away, the oracle keeps its office through stalls of up to 3 s. No successor could be chosen without it anyway | Such a stall leaves nothing in doubt. A change left 157,000 parts, and made 1.8 million pushes |
@@ -51,11 +51,25 @@ Repair was not in the chain. It now yields all the same: snapshots slow down whi
 **Telling a stall from a death.** Only time can. But a peer that returns soon after its leaders were deposed shows that the alarm was false. A store may have three false alarms, and one more every 5 s. Beyond that it waits a full second before any election.
 The cost is that a real death amid many stalls is noticed after a second, and not after 200 to 500 ms.
 
+## The third run, and a cure that went too far
+
+With these changes, the same starved machines and the same lost rack brought no runaway. Lag p99 was 2 s, with 6,215 elections in place of 123,000, and the history was clean. But only 46,000 commits a second were carried, while the stores stood idle.
+
+The oracle then shed once its answers stayed over 300 ms. It stamped about 200,000 commits a second on 1.3 cores, until its answers were late for a second or two. Its limit then fell to the floor of 1,000, and grew by only a quarter each second. That happened three times in a minute.
+
+| Cause | Change |
+|---|---|
+| The limiter expects to see its effect within 20 ms, and this delay shows it seconds later | The oracle's lateness counts only beyond two seconds, and never as more than 80 ms of queue. Writers now have [a window](the-writers-window.md), which holds them back long before that |
+| The limiter takes its capacity for overrated if few timestamps are asked for. But a starved oracle gets its requests in bursts, and writers that are shed ask for less | It goes by half a second's requests, and only while nothing is shed |
+| It grew only while no tokens were spare, and there are always some between bursts | It also grows while anything is shed |
+
+`TestAShortDelayAmidBurstsCutsLittleAndNotForLong` shows the last two. The old limiter fell to 1,000 there, and was still at the floor three seconds later.
+
 ## What failed
 
 - **Taking turns at control before a look-up is decoded.** A sender that stalls in the middle of its request would hold the turn. Pacing in the stores needs no such queue.
 - **Judging peers only since the store's own fences lapsed.** Stores still handed over, since a slow oracle's fences reach them at different times.
-- **Shedding whenever the oracle's answers are late.** A slow link or disk makes them late too, and would have had the oracle shed down to its least rate for nothing. A delay that shedding leaves unchanged for 1.5 s is now taken as given.
+- **Shedding as soon as the oracle's answers stay over 300 ms.** See the third run, above. A slow link or disk makes them late too, and shedding does nothing for that.
 - **A budget of keys a second for look-ups,** which we had before. It was right for a healthy control, and far too much for a starved one.
 
 ## Timestamps that ran ahead

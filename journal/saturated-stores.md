@@ -25,12 +25,26 @@ That store kept its 381 leaders for 55 s, and another kept them for 160 s. There
 | Judge by the wait for admission | It was zero in most samples, even on the worst stores, and is always zero without leaders |
 | **Judge by how late the loop's ticks are** | Chosen. A tick goes through the inbox at a known time, so that is the wait of any input. It costs nothing, and still shows once the leaders have gone |
 | One budget, ten times as large | Built first. A capture node that was slow to connect then had 15 stores evacuated, where a test allows 8 |
-| **A second budget, for saturated stores only** | Chosen. It is a tenth of all leaders in 30 s, or 1.3 stores a second among 400 |
+| **A second budget, for saturated stores only** | Chosen. At first it was a tenth of all leaders in 30 s, or 1.3 stores a second among 400 |
 
 **Balance must keep up.** It could move 12 leaders a second, while evacuations would move 260. A store gains leaders from its evacuated peers until it is evacuated itself, so in the long run the counts would spread exponentially, and the fullest stores would saturate for that reason alone.
 So each leader that a saturated store gives up earns balance one move.
 
-**It must not feed itself.** A store that leads nothing leaves its peers 6% more leaders each. The limit is four times the median store's delay, so it rises with the load. An eighth of the stores at most are found saturated at a time, and a third may be slow in all.
+**It must not feed itself.** A store that leads nothing leaves its peers 6% more leaders each. The limit is a multiple of the median store's delay, so it rises with the load. An eighth of the stores at most are found saturated at a time, and a third may be slow in all.
 Clusters of under 16 stores are left out, since the few others would saturate in turn.
 
 An evacuated store also passes over a successor whose echoes take far longer than another voter's. That one is probably saturated too.
+
+## The first run with it, and why it now does less
+
+The limits were at first 15 ms and four times the median, for one second, with a tenth of all leaders in 30 s. On 400 stores that spent the whole budget all the time: 20,454 hand-overs in 35 s, against 2,104 before. About 60 stores led nothing, and the others a fifth more.
+Waits for a new leader became a large part of the lag. That run also had the log of decisions in shadow, so its lag does not show what evacuation gained.
+
+**Our second wrong guess** was that saturation lasts. The median store's loop was 4.5 ms late. Of the stores that were later than 30 ms:
+
+| Seconds later | 5 | 10 | 20 | 30 |
+|---|---|---|---|---|
+| Still over 20 ms, with or without leaders | 51% | 41% | 33% | 26% |
+
+So at any time, about half of the stores over 30 ms still led their ranges, and the checkpoint follows the worst. Evacuation cannot catch the short spells. In 35 s, 83 stores were over 20 ms in some sample, but only 21 were over 30 ms in two samples running.
+The limits are now 30 ms and six times the median, for three seconds, with a fortieth of all leaders in 30 s. That is for the machines that stay starved. The short spells need a checkpoint that does not follow the worst leader.

@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sequence"
@@ -17,10 +16,10 @@ const (
 	// A store has about messagesInFlight unanswered, unless that puts them over maxGapFactor times as far apart as usual.
 	messagesInFlight, maxGapFactor = 3, 10
 	// The oracle is overloaded once even its quickest answer has taken longer than overloadedAfter, in two overloadPeriods running.
-	overloadedAfter, overloadPeriod = 300 * time.Millisecond, 500 * time.Millisecond
-	// Shedding changes a backlog. A delay that has brought shedding, and has yet stayed within steadyWithin for
-	// steadyPeriods, comes from a slow link or disk. To go on would take the cluster down to its least rate, for nothing.
-	steadyPeriods, steadyWithin = 3, 40 * time.Millisecond
+	// That is a last resort, since writers hold back by themselves, and a slow link or disk makes answers late too.
+	overloadedAfter, overloadPeriod = 2 * time.Second, 500 * time.Millisecond
+	// The oracle learns seconds late what its shedding has done, so it must cut gently.
+	maxOverload = shed.Onset + shed.Target
 )
 
 // A votePace spaces one session's messages. Its times count from any fixed moment. It is a pure core.
@@ -29,10 +28,8 @@ type votePace struct {
 	sentAt  time.Duration
 	// unanswered are the messages since the latest one that has had any answer. The oracle reads them in order.
 	unanswered []sentVotes
-	// quickest has the quickest answer of this period and of the last few, or noAnswer.
-	quickest [1 + steadyPeriods]time.Duration
-	// base is the delay that is known to be no backlog.
-	base      time.Duration
+	// quickest has the quickest answer of this period and of the last, or noAnswer.
+	quickest  [2]time.Duration
 	periodEnd time.Duration
 }
 
@@ -64,16 +61,10 @@ func (p *votePace) turnPeriod(now time.Duration) {
 	if now < p.periodEnd {
 		return
 	}
-	past := p.quickest[1:]
-	if copy(past, p.quickest[:]); now >= p.periodEnd+overloadPeriod {
-		past[0] = noAnswer
+	if p.quickest[1] = p.quickest[0]; now >= p.periodEnd+overloadPeriod {
+		p.quickest[1] = noAnswer
 	}
 	p.quickest[0], p.periodEnd = noAnswer, now+overloadPeriod
-	least, most := slices.Min(past), slices.Max(past)
-	if most != noAnswer && most-least <= steadyWithin && least > p.base+overloadedAfter+shed.Onset {
-		p.base = least
-	}
-	p.base = min(p.base, past[0])
 }
 
 // due returns when the next message may be sent, given the least time between two.
@@ -90,5 +81,5 @@ func (p *votePace) overload(now time.Duration) time.Duration {
 	if p.turnPeriod(now); p.quickest[1] == noAnswer {
 		return 0
 	}
-	return max(min(p.quickest[0], p.quickest[1])-p.base-overloadedAfter, 0)
+	return min(max(min(p.quickest[0], p.quickest[1])-overloadedAfter, 0), maxOverload)
 }

@@ -17,9 +17,9 @@ const (
 	// if that is more, and at least minBudget. It refills from empty in refillTime.
 	budgetDivisor, minBudget = 100, 256
 	refillTime               = 30 * time.Second
-	// Saturated stores have a budget of their own, with this divisor. Among 400 on shared machines, one in two seconds became so.
+	// Saturated stores have a budget of their own, with this divisor. Among 400 on shared machines, it allows for one in three seconds.
 	// Balance may later move as many leaders as they have given up, or those would gather on ever fewer stores.
-	reliefDivisor = 10
+	reliefDivisor = 40
 	// This share of the budget is kept for the stores that have been slow for lastingSpell. On noisy
 	// machines brief stalls would otherwise spend it all, and the one that is really sick would keep its leaders.
 	// An evacuation may begin once the budget has as large a share of what it needs.

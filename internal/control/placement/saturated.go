@@ -14,8 +14,9 @@ import (
 
 const (
 	// A store is saturated once its loop has been late for saturatedAfter: by lateLoop, and by lateFactor times the median.
-	lateLoop, lateFactor = 15 * time.Millisecond, 4
-	saturatedAfter       = time.Second
+	// Half of such spells are over in five seconds, and to chase those costs more than it gains.
+	lateLoop, lateFactor = 30 * time.Millisecond, 6
+	saturatedAfter       = 3 * time.Second
 	// Only one store in worstShare can become so at a time, since each makes more work for its peers.
 	worstShare = 8
 	// It stays so until it is within recoveredShare of that limit, since the loss of its leaders alone makes it quicker.

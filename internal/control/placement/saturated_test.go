@@ -42,10 +42,10 @@ func TestOnlyTheFewStoresWhoseLoopsStandOutAreSaturated(t *testing.T) {
 		lasts  time.Duration
 		want   []uint64
 	}{
-		"a starved machine":  {32, except(3, 40, 3), 1400 * time.Millisecond, []uint64{1, 2, 3}},
-		"a moment":           {32, except(3, 90, 3), 800 * time.Millisecond, nil},
-		"a small delay":      {32, except(1, 10, 3), time.Minute, nil},
-		"a busy cluster":     {32, except(20, 60, 3), time.Minute, nil},
+		"a starved machine":  {32, except(3, 40, 3), 3400 * time.Millisecond, []uint64{1, 2, 3}},
+		"a moment":           {32, except(3, 90, 3), 2800 * time.Millisecond, nil},
+		"a small delay":      {32, except(1, 25, 3), time.Minute, nil},
+		"a busy cluster":     {32, except(20, 100, 3), time.Minute, nil},
 		"a third of it busy": {32, except(3, 40, 11), time.Minute, []uint64{1, 2, 3, 4}},
 		"a small cluster":    {9, except(3, 40, 1), time.Minute, nil},
 	} {
@@ -59,10 +59,10 @@ func TestOnlyTheFewStoresWhoseLoopsStandOutAreSaturated(t *testing.T) {
 func TestASaturatedStoreIsFoundSoonAndStaysSlowWhileItsMachineIsStarved(t *testing.T) {
 	t.Parallel()
 	j, now := &Judge{}, time.Unix(0, 0)
-	if watchLoops(j, &now, 1200*time.Millisecond, 32, except(3, 40, 1)); !j.Slow(1) || !j.Saturated(1, now) {
+	if watchLoops(j, &now, 3200*time.Millisecond, 32, except(3, 40, 1)); !j.Slow(1) || !j.Saturated(1, now) {
 		t.Error("it is not saturated yet")
 	}
-	if slow := watchLoops(j, &now, 10*slowFor, 32, except(3, 11, 1)); len(slow) != 1 {
+	if slow := watchLoops(j, &now, 10*slowFor, 32, except(3, 22, 1)); len(slow) != 1 {
 		t.Error("it has recovered, only because it leads nothing")
 	}
 	if slow := watchLoops(j, &now, slowFor+time.Second, 32, except(3, 4, 1)); len(slow) != 0 {
@@ -70,19 +70,19 @@ func TestASaturatedStoreIsFoundSoonAndStaysSlowWhileItsMachineIsStarved(t *testi
 	}
 }
 
-// So many became saturated among 400 stores on shared machines. The budget for other slow stores allows for one in eight seconds.
-func TestAStoreIsRelievedEveryOtherSecondAndTheLeadersDoNotGather(t *testing.T) {
+// That is one in four seconds among 400 stores, which the budget for other slow stores would not allow.
+func TestAStoreIsRelievedEveryEightSecondsAndTheLeadersDoNotGather(t *testing.T) {
 	t.Parallel()
 	const ranges, stores, starvedFor = 20_000, 200, 40
 	w := newWorld(t, ranges, slices.Repeat([]int{8}, stores/8)...)
 	w.settle()
-	for second := range 400 {
-		newest := second / 2 * 7 % stores
+	for second := range 1200 {
+		newest := second / 8 * 7 % stores
 		for i := range w.stores {
 			w.stores[i].Slow, w.stores[i].Saturated, w.stores[i].SlowSince = false, false, time.Time{}
 		}
 		for earlier := max(second-starvedFor, 0); earlier <= second; earlier++ {
-			s := &w.stores[earlier/2*7%stores]
+			s := &w.stores[earlier/8*7%stores]
 			s.Slow, s.Saturated, s.SlowSince = true, true, w.now
 		}
 		w.tick()
