@@ -101,12 +101,17 @@ func BenchmarkAgainstLoaders(b *testing.B) {
 	}
 	compare := func(kind string, load func(name string), flags ...string) {
 		for round := range *benchRounds {
-			name, began := fmt.Sprint(kind, round), time.Now()
-			load("loaded_" + name)
-			loader := time.Since(began)
-			l.rangefeed(b, slices.Concat([]string{"sink"}, flags, []string{"--name", name, "--capture", l.CaptureAddrs()[0],
-				"--snapshot=false", "--from", from.String(), "--until", until.String()})...).expectExit(b, 0, "")
-			fmt.Printf("%s: the loader takes %.0f changes a second, and the sink %.0f\n", kind, float64(len(changes))/loader.Seconds(), float64(len(changes))/(time.Since(began)-loader).Seconds())
+			b.Run(kind, func(b *testing.B) {
+				name, began := fmt.Sprint(kind, round), time.Now()
+				load("loaded_" + name)
+				loader := time.Since(began)
+				s := l.rangefeed(b, slices.Concat([]string{"sink"}, flags, []string{"--name", name, "--capture", l.CaptureAddrs()[0],
+					"--snapshot=false", "--from", from.String(), "--until", until.String()})...)
+				s.expectExit(b, 0, "")
+				b.ReportMetric(float64(len(changes))/loader.Seconds(), "loader/s")
+				b.ReportMetric(float64(len(changes))/(time.Since(began)-loader).Seconds(), "sink/s")
+				b.ReportMetric(float64((s.cmd.ProcessState.UserTime()+s.cmd.ProcessState.SystemTime()).Microseconds())/float64(len(changes)), "cpu-µs/change")
+			})
 		}
 	}
 	compare("postgres", func(name string) { l.upsert(name, changes) }, "postgres", "--url", l.URL)
