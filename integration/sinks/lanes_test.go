@@ -107,6 +107,9 @@ func TestLanesGiveTheVerdictsOfAWholeClose(t *testing.T) {
 			},
 			"lanes": func(t *testing.T, name string) *ledger { return sealedLedger(t, url, name) },
 		} {
+			if kind == "whole" && strings.HasPrefix(name, "read_") { // Without lanes, that is the same as unread.
+				continue
+			}
 			t.Run(name+"/"+kind, func(t *testing.T) {
 				t.Parallel()
 				turns <- struct{}{}
