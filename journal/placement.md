@@ -48,15 +48,20 @@ Single-key splits, one after another on the same range of nine real, idle stores
 Any node could send steps, since stores refuse stale ones. But the planner would then take an operator's learner
 for a leftover and remove it. So other nodes forward, and one planner knows all that is under way.
 
-## More moves at once in a scatter
+## More moves at once in a scatter, which did not help
 
-**Problem.** Making 150,000 ranges on 400 stores took 139 to 200 s.
+**Problem.** Making 150,000 ranges on 400 stores took 124, 139 and 200 s in three runs.
 
 **Our wrong guess** was that a move waits idly between its steps. On one machine, the median steps took 6 ms to add a learner, 14 to enter the joint configuration, 9 to transfer the leader, 14 to leave, and 4 to remove a learner. Those are round trips and syncs.
-So the time follows from the moves under way, and there were 128 at any size.
+So we guessed next that the time follows from the moves under way, of which there are 128 at any size.
 
 | Option | |
 |---|---|
 | Chunks of eight ranges, and so half the moves | Not taken. Neighbours in a chunk share their stores, so a hot span would load them twice as much |
 | Always one move for each store | Not taken. A move makes its six stores peers, and a crowded machine may then finish none |
-| **One for each store, while moves usually take under 750 ms** | Chosen. Otherwise it falls back to about 128 |
+| One for each store, while moves usually take under 750 ms | [Built](placement-crowd.patch), and taken out again. Its one run on 400 stores took 176 s |
+
+The machines differ from run to run, so the patch may have done no harm. But nothing shows a gain.
+
+**What to try next.** Those ranges are made by 15 requests of 10,000 keys, one after another. Each begins with one range, goes through three levels, and ends with its slowest move on the worst machine.
+We suspect that these beginnings and ends take most of the time, but have not measured it. Fewer and larger requests would show that. Requests cannot simply overlap, since each plans without the others' moves.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
@@ -29,6 +30,9 @@ const (
 	// maxScatterers is how many ranges one request scatters at a time, and
 	// maxTransfers how many leads of one chunk it passes on at a time.
 	maxScatterers, maxTransfers = 512, 8
+	// maxScatterMoves is how many chunks one request moves at a time. While a move lasts, its six stores are each other's
+	// peers. With thousands at once every store of a large cluster has a hundred peers, and little time left to finish any.
+	maxScatterMoves = 128
 )
 
 // Split makes each key the start of a range, and pins it. The keys must ascend.
@@ -175,7 +179,7 @@ func (m *Mover) Scatter(ctx context.Context, keys [][]byte) error {
 	})
 	defer m.plan(func(*placement.Planner, *directory.Directory) { m.scatters, m.paused = m.scatters-1, time.Now() })
 
-	sc := scatter{m, newCrowd(len(m.cfg.Roster().GetStores()))}
+	sc := scatter{m, semaphore.NewWeighted(maxScatterMoves)}
 	g, gctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxScatterers)
 	for i, cut := range cuts {
@@ -190,7 +194,7 @@ func (m *Mover) Scatter(ctx context.Context, keys [][]byte) error {
 // A scatter is one request. It has a limit of its own, so that its moves hold up no other request however long they take.
 type scatter struct {
 	*Mover
-	moves *crowd
+	moves *semaphore.Weighted
 }
 
 // spread takes neighbouring chunks, which are now one range of that size, to their places.
@@ -246,11 +250,10 @@ func (m scatter) settle(ctx context.Context, c placement.Chunk) error {
 // try takes key's range to a goal, and reports whether it got there.
 func (m scatter) try(ctx context.Context, key []byte, goal placement.Goal) bool {
 	if goal.Voters != (directory.Copyset{}) {
-		leave, err := m.moves.enter(ctx)
-		if err != nil {
+		if m.moves.Acquire(ctx, 1) != nil {
 			return false
 		}
-		defer leave()
+		defer m.moves.Release(1)
 	}
 	return m.request(ctx, key, false, func(_ *placement.Planner, r, _ *directory.Range) (*placement.Task, error) {
 		return placement.NewTask(placement.Scatter, goal, r), nil
