@@ -80,8 +80,7 @@ Capture may have delivered a stamp that no store has heard. If that rolls back, 
 | Capture appends every batch to a file | 10 MB/s on each capture node, outside its budget |
 | **Capture keeps the batches above its frontier in memory, and saves them when the oracle falls silent or the node stops** | Chosen. Nothing is written in normal running. A capture node that is killed within a second of control loses them |
 
-Capture then needs the transactions' names, which raises the oracle's stream from about 18 to 42 bytes a commit for each capture node, in mode `on` only. At Harborline's load with six nodes, that is 63 MB/s in place of 27.
-Eight bytes of each name would do for honest writers, but would be a second format. A surviving disk of control is not used.
+Capture must then know whose each stamp is. In mode `on` it is sent the first 64 bits of each digest, which covers the start too. A surviving disk of control is not used.
 
 A rebuilt control counts all earlier time as settled, so it would have trimmed the offered batches at once. They are given the timestamp of the rebuild as their fence.
 
@@ -98,7 +97,29 @@ A rebuilt control counts all earlier time as settled, so it would have trimmed t
 
 So at the target the log adds about 4 ms and no CPU that I can measure, and a copy takes 35 to 37 MiB. The oracle's limit with the log is about 900,000 a second, which is 3.6 times the need.
 I take that limit to be the tally's one goroutine: `BenchmarkTally` costs 1,250 to 1,400 ns a commit with the log, and 1,010 to 1,110 without, on a crowded machine.
-These runs came before capture was sent names, and before the oracle's rounds were made cheaper.
+These runs came before the batches were made smaller, and before the oracle's rounds were made cheaper.
+
+## The oracle's network
+
+That benchmark runs on loopback, and so missed the next limit. On 400 stores of separate machines, with twelve capture nodes in shadow, a part took 183 ms from its lock to its stamp, against about 100 ms with the log off.
+The log's code took under 0.1 cores on each peer. But the oracle's machine sent 50 to 80 MB/s through a virtual network that a process forwards, and a dump of its goroutines had both senders to the peers waiting for room to write.
+I infer that the batches queued behind one another there. That run had no timing of the log itself, so there is now `decision_log_sync_seconds`.
+
+My first version of the capture nodes' offers had added whole names to the stream in mode `on`. I had reckoned with six nodes and a quick network. With twelve it would have doubled the oracle's traffic.
+
+| Bytes for a commit of two parts | At first | Now |
+|---|---|---|
+| To each capture node, in shadow | About 13, and 18 once serials have grown | Under 8 |
+| To each capture node, in mode `on` | 37 to 42 | Under 16 |
+| To each control node | 37 to 42 | Under 32 |
+| The log's part of the oracle's traffic, with twelve capture nodes in mode `on` (computed) | 130 MB/s | 62 MB/s |
+
+A serial is now written as its distance from the same store's last in the batch, and the stores' messages go before capture's. **This has not been timed on separate machines.** If it is not enough, there are two further steps.
+
+| Option | Gain | Why not yet |
+|---|---|---|
+| The other two control nodes serve capture | The oracle sends 16 MB/s, however many capture nodes there are | A stall of either then reaches the checkpoint, unless capture can change its source without a gap |
+| The stores send a part's tag with the part, and only to the shards that it touches | Halves the stream in mode `on` | It changes the join's busiest path |
 
 ## What has been tested
 

@@ -3,9 +3,11 @@ package control
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/decisions"
@@ -16,9 +18,15 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// decisionsFS lies beneath this node's copy of the log of decisions.
-func (s *server) decisionsFS() vfs.FS {
-	return disk.Watch(vfs.Default, disk.Hooks{Begin: s.node.WatchDisk, BeforeSync: faultseam.DelaySync})
+func (s *server) decisionsConfig() decisions.Config {
+	waits := promauto.With(s.node.Metrics).NewHistogram(prometheus.HistogramOpts{
+		Name: "rangefeed_control_decision_log_sync_seconds", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13),
+		Help: "Time until most control nodes have synced a batch of the log of decisions, which every logged commit waits for. Only the oracle knows.",
+	})
+	return decisions.Config{
+		FS:  disk.Watch(vfs.Default, disk.Hooks{Begin: s.node.WatchDisk, BeforeSync: faultseam.DelaySync}),
+		Dir: s.node.Dir, MaxBytes: s.cfg.MaxDecisionBytes, Durable: func(took time.Duration) { waits.Observe(took.Seconds()) },
+	}
 }
 
 func (s *server) registerDecisionLog() {

@@ -62,6 +62,7 @@ type logging struct {
 	batch    Batch         // The one that the step is filling.
 	appended uint64
 	serials  []Serial
+	recent   recentSerials
 
 	guards    []guardRequest
 	inquiries []inquiry
@@ -142,8 +143,9 @@ func (l *logging) openBatch(after, fence timestamp.TS, logged, parts int, now ti
 	}
 	l.batch = Batch{Timeline: l.terms.Timeline, After: after, Fence: fence, Complete: l.complete}
 	if logged > 0 {
-		const perStamp, perPart = 3, 8 // Usually.
-		l.batch.stamps, l.batch.names = make([]byte, 0, perStamp*logged+perPart*parts), make([]byte, 0, nameBytes*logged)
+		const perStamp, perPart, perStore = 1, 3, 6 // Usually.
+		l.batch.stamps, l.batch.names = make([]byte, 0, perStamp*logged+perPart*parts+perStore*min(parts, len(l.recent))), make([]byte, 0, nameBytes*logged)
+		l.recent, l.batch.recent = recentSerials{}, &l.recent
 	}
 }
 
@@ -179,6 +181,7 @@ func (l *logging) closeBatch(fence timestamp.TS, now time.Duration) *Batch {
 	if l.batch.Empty() && (!l.complete || now-l.closedAt < emptyBatchGap) {
 		return nil
 	}
+	l.batch.recent = nil
 	batch := new(l.batch)
 	if l.covered, l.closedAt = fence, now; !batch.Empty() {
 		l.appended = l.Log.Append(batch)
@@ -224,13 +227,13 @@ func (q *Sequencer[S]) release(now time.Duration, send func(S, *Down)) {
 	for durable := q.durable(); len(q.held) > 0 && q.held[0].awaits <= durable; {
 		step := q.held[0]
 		q.held[0], q.held = heldStep[S]{}, q.held[1:]
-		if step.batch != nil {
-			q.Log.Publish(step.batch)
-		}
 		for _, m := range step.messages {
 			if m.seat.held, m.seat.sentAt = m.seat.held-1, now; q.seats[m.to] == m.seat {
 				send(m.to, m.Down)
 			}
+		}
+		if step.batch != nil { // After the stores' messages, which are far smaller, and share the network with it.
+			q.Log.Publish(step.batch)
 		}
 		for _, asked := range step.inquiries {
 			q.ask(asked)

@@ -2,6 +2,7 @@ package sequence
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -240,6 +241,45 @@ func TestALongGuardIsWidened(t *testing.T) {
 		if got := (Guard{Span: asked}).widened().Span; !got.Covers(asked) || len(got.Start)+len(got.End) > 2*maxGuardKeyBytes {
 			t.Errorf("a guard that ends at %.8q became %s", end, got)
 		}
+	}
+}
+
+func TestABatchGivesBackItsStampsAndTakesFewBytesForEach(t *testing.T) {
+	const stores, stamps = 400, 6250 // One batch of Harborline's load.
+	dice, b, next := rand.New(rand.NewPCG(1, 2)), &Batch{After: 1 << 58, Fence: 1<<58 + 1<<30}, map[uint64]uint64{}
+	var commits []timestamp.TS
+	var want [][]Serial
+	for i, commit := 0, b.After; i < stamps; i++ {
+		parts := make([]Serial, 2)
+		if commit++; i%1000 == 0 {
+			commit, parts = commit+1<<20, make([]Serial, 1+i%(MaxParts+1))
+		}
+		for j := range parts {
+			store := 1 + dice.Uint64N(stores)
+			next[store]++
+			if parts[j] = (Serial{store, 3, 1<<32 + next[store] - dice.Uint64N(8)}); dice.IntN(200) == 0 {
+				parts[j] = []Serial{{store + uint64(len(recentSerials{})), 3, 5}, {store, 4, 1}}[dice.IntN(2)]
+			}
+		}
+		b.Add(Name{Start: commit - 1, Digest: [16]byte{byte(i), byte(i >> 8), 15: 1}}, commit, parts)
+		commits, want = append(commits, commit), append(want, parts)
+	}
+	sent := b.ForCapture(true)
+	got, err := BatchOf(sent)
+	if err != nil || proto.Size(sent) > 16*stamps {
+		t.Fatalf("capture is sent %d bytes for %d stamps: %v", proto.Size(sent), stamps, err)
+	}
+	i := 0
+	for commit, parts := range got.Stamps() {
+		if commit != commits[i] || !slices.Equal(parts, want[i]) {
+			t.Fatalf("%v at %d came back as %v at %d", want[i], commits[i], parts, commit)
+		}
+		i++
+	}
+	var found timestamp.TS
+	tag := Name{Start: commits[7] - 1, Digest: [16]byte{7, 15: 1}}.Tag()
+	if got.Find(0, 0, func(n Name) bool { return n == tag }, func(_ Name, commit timestamp.TS) { found = commit }); i != stamps || found != commits[7] {
+		t.Errorf("%d stamps came back, and a tag leads to %d, want %d", i, found, commits[7])
 	}
 }
 

@@ -153,11 +153,14 @@ type DecisionBatch struct {
 	After    uint64                 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
 	Fence    uint64                 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	Complete bool                   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
-	// For each stamp, in ascending order, as varints: how far it is above the one before or above after, its number
-	// of parts, and the store, the incarnation and the serial of each part.
+	// Varints. Each stamp, in ascending order, has 64 times the timestamps that it skips, plus its number of parts less one.
+	// Each part then has twice its store plus one, its incarnation and its serial. Or it has twice its store, and its
+	// serial's signed distance from that of the last part whose store was equal modulo 1,024, and which was the same start of this store.
 	Stamps []byte `protobuf:"bytes,5,opt,name=stamps,proto3" json:"stamps,omitempty"`
-	// For each stamp, its transaction's start and the first 128 bits of its digest. Capture is sent these only in MODE_ON.
+	// For each stamp, its transaction's start and the first 128 bits of its digest. If the batch is tagged, only the first 64 bits of the digest.
+	// Capture is sent no names, and tags only in MODE_ON.
 	Names         []byte   `protobuf:"bytes,6,opt,name=names,proto3" json:"names,omitempty"`
+	Tagged        bool     `protobuf:"varint,8,opt,name=tagged,proto3" json:"tagged,omitempty"`
 	Guards        []*Guard `protobuf:"bytes,7,rep,name=guards,proto3" json:"guards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -233,6 +236,13 @@ func (x *DecisionBatch) GetNames() []byte {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *DecisionBatch) GetTagged() bool {
+	if x != nil {
+		return x.Tagged
+	}
+	return false
 }
 
 func (x *DecisionBatch) GetGuards() []*Guard {
@@ -760,14 +770,15 @@ const file_decisions_proto_rawDesc = "" +
 	"\x04Mode\x12\f\n" +
 	"\bMODE_OFF\x10\x00\x12\x0f\n" +
 	"\vMODE_SHADOW\x10\x01\x12\v\n" +
-	"\aMODE_ON\x10\x02\"\xce\x01\n" +
+	"\aMODE_ON\x10\x02\"\xe6\x01\n" +
 	"\rDecisionBatch\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x16\n" +
 	"\x06stamps\x18\x05 \x01(\fR\x06stamps\x12\x14\n" +
-	"\x05names\x18\x06 \x01(\fR\x05names\x12+\n" +
+	"\x05names\x18\x06 \x01(\fR\x05names\x12\x16\n" +
+	"\x06tagged\x18\b \x01(\bR\x06tagged\x12+\n" +
 	"\x06guards\x18\a \x03(\v2\x13.rangefeed.v1.GuardR\x06guards\"P\n" +
 	"\x05Guard\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +

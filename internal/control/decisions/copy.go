@@ -168,9 +168,14 @@ func (c *Copy) Verdicts(r *pb.OracleRecord, epoch uint64, names []sequence.Name)
 	first := timeline.Chain(r.Timelines).First()
 	for _, s := range r.Segments {
 		stamps, limit := map[sequence.Name]timestamp.TS{}, cmp.Or(timestamp.TS(s.Limit), timestamp.Max)
+		covers := func(name sequence.Name) bool { return name.Start > timestamp.TS(s.After) && name.Start <= limit }
+		key := func(name sequence.Name) sequence.Name { return name }
+		if s.Epoch == 0 { // Capture has offered its batches.
+			key = sequence.Name.Tag
+		}
 		for _, name := range names {
-			if name.Start > timestamp.TS(s.After) && name.Start <= limit {
-				stamps[name] = 0
+			if covers(name) {
+				stamps[key(name)] = 0
 			}
 		}
 		if len(stamps) == 0 {
@@ -186,7 +191,7 @@ func (c *Copy) Verdicts(r *pb.OracleRecord, epoch uint64, names []sequence.Name)
 		}
 		findStamps(run, limit, stamps)
 		for i, name := range names {
-			if commit, asked := stamps[name]; asked {
+			if commit := stamps[key(name)]; covers(name) {
 				verdicts[i] = sequence.Verdict{Commit: commit, Unsure: name.Start < first || !whole || commit == 0 && name.Start < settled}
 			}
 		}

@@ -59,9 +59,11 @@ type Config struct {
 	Dir string
 	// MaxBytes takes the place of DefaultMaxBytes.
 	MaxBytes int
-	Members  Members
-	Record   Record
-	Log      *slog.Logger
+	// Durable, if set, is told how long each of the oracle's batches has taken to become that.
+	Durable func(time.Duration)
+	Members Members
+	Record  Record
+	Log     *slog.Logger
 }
 
 // A Keeper has one node's copy of the log. It is safe for concurrent use, and works while Run does.
@@ -114,6 +116,9 @@ func await(ctx context.Context, rung <-chan struct{}) bool {
 // NewKeeper returns a Keeper with an empty copy. Call Load before anything else.
 func NewKeeper(cfg Config) *Keeper {
 	cfg.MaxBytes = cmp.Or(cfg.MaxBytes, DefaultMaxBytes)
+	if cfg.Durable == nil {
+		cfg.Durable = func(time.Duration) {}
+	}
 	return &Keeper{cfg: cfg, wholeFrom: math.MaxUint64}
 }
 

@@ -60,6 +60,8 @@ type Writer struct {
 	heard     bell
 	asked     []question
 	asking    bell
+	// pending has the times at which the batches beyond the durable ones were appended.
+	pending []time.Time
 }
 
 // NewWriter shuts out the earlier epochs on this node, and returns the log of a new one.
@@ -85,6 +87,9 @@ func (w *Writer) Terms(now timestamp.TS) sequence.Terms {
 
 // Append implements sequence.Log.
 func (w *Writer) Append(b *sequence.Batch) uint64 {
+	w.mu.Lock()
+	w.pending = append(w.pending, time.Now())
+	w.mu.Unlock()
 	number := w.appended.Add(1)
 	// A deposed oracle's own node refuses this and all that follows, so none of it becomes durable.
 	_ = w.keeper.take(w.epoch.Number, Entry{Segment: w.segment(), Number: number, Batch: b})
@@ -96,11 +101,8 @@ func (w *Writer) Durable() uint64 { return w.durable.Load() }
 
 // Publish implements sequence.Log.
 func (w *Writer) Publish(b *sequence.Batch) {
-	sent := b.Proto()
-	if w.record().DecisionLog.GetMode() != pb.DecisionLog_MODE_ON {
-		sent.Names = nil // They are more than half of it, and capture keeps them only for what it may deliver.
-	}
-	w.keeper.hub.publish(sent)
+	// Capture keeps the tags of what it may deliver, in case control is lost.
+	w.keeper.hub.publish(b.ForCapture(w.record().DecisionLog.GetMode() == pb.DecisionLog_MODE_ON))
 }
 
 // Run returns nil when ctx ends, or else why the epoch must end.
@@ -166,8 +168,11 @@ func (w *Writer) hear(node int, synced Heads) {
 	defer w.mu.Unlock()
 	w.synced[node] = synced
 	w.heard.ring()
-	if durable := Synced(w.synced, segment); durable > w.durable.Load() {
-		w.durable.Store(durable)
+	if durable := min(Synced(w.synced, segment), w.appended.Load()); durable > w.durable.Load() {
+		for range durable - w.durable.Swap(durable) {
+			w.keeper.cfg.Durable(time.Since(w.pending[0]))
+			w.pending = w.pending[1:]
+		}
 		w.epoch.Wake()
 	}
 }
