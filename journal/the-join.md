@@ -81,3 +81,34 @@ round trips of 4 ms and one capture node, for 22 s. Nodes were stopped and conti
 | Commit p99 | 704 (673–1,082) | 810 (722–946) | |
 
 Lag counts from the writer's answer, which now mostly comes after the checkpoint. So the honest gain is the one from start to checkpoint, 2.6 times, and what is left of that time is the commit itself.
+
+The miss is not the join's: it waited for parts for at most 60 ms of a run, and was blind once, for 1.4 s. The one capture node and the oracle each stood still for up to several hundred ms,
+and a consumer's lag cannot be shorter than a stall of the only node that it reads. The cure is to read each shard from two nodes and take the first, which is not built.
+
+### On quiet machines
+
+The reference load, on all 32 cores, for 10 s. The two builds' generators differ, so the column with the log off is the fair comparison.
+
+| | c8955f36 | The log off | The log on |
+|---|---|---|---|
+| Lag p99 | 8.6 (7.5–18.1) | 7.9 (7.9–9.1) | 0.0 |
+| The checkpoint's greatest age | 24 (23–49) | 25 (23–30) | 13.5 (13.3–14.6) |
+| From start to checkpoint, p50 | 18.1 (17.7–19.5) | 18.9 (18.9–19.1) | 17.4 (17.2–17.8) |
+| From start to checkpoint, p99 | 25.8 (23.9–39.5) | 26.1 (25.9–27.6) | 26.6 (26.6–28.4) |
+| Commit p50 and p99 | 14.9, 21.0 | 15.5, 21.7 | 17.4, 26.6 |
+| Cores of capture, control and stores | 1.67, 2.94, 9.32 | 1.67, 3.00, 8.36 | 2.19, 3.47, 8.99 |
+
+Here the log gains nothing that matters. It moves about 5 ms from the lag into the commit, and takes 5% more CPU than c8955f36, and 12% more than the same build with the log off.
+
+### On 400 stores, in shadow
+
+One run, with 12 capture nodes on shared hosts of four cores, at 250,000 commits a second. It had an overload, a frozen oracle and a lost rack. **No node found a difference.**
+But the run showed two faults that 48 stores had not.
+
+- **One lock was too few.** Each store's two streams took the core's lock for every frame, and a batch held it for milliseconds. A dump of goroutines had 386 waiting there, of which 112 were the frontier's own streams.
+  So from 0.5% to 20% of the parts came after their stamps, the join waited for parts for up to half of the time, and one node's frontier fell 18 s behind. The benchmark of the core could not show that, since it has one goroutine.
+  Streams now leave their input in an inbox. That has one trap: the join must hear of a span's changes before it hears how far the span is resolved, or a two-phase commit in the inbox would seem late.
+- **Frames with a dropped part stayed too long.** They expired by the frontier, which was late, and filled their share of the memory. Nothing that was needed was lost. They now expire by the log's time.
+
+A capture node took 1.37 cores in shadow, and 0.83 in a later window with the log off and a fifth less load. In its profile the core had 19% and the stream of parts 15%, at 10,400 frames a second.
+Putting the parts into the frames of the first stream would save about a tenth, but each vote would then wait for its store's next watermark. That was not built.
