@@ -62,7 +62,7 @@ func Merge(parts []*Part, windows []Window) (*Report, error) {
 		return nil, err
 	}
 	verdict, err := check(r.plan, r.writers, consumers)
-	if err != nil {
+	if err = cmp.Or(err, checkJoins(parts)); err != nil {
 		return nil, err
 	}
 	stride := int(r.plan.AckStride())
