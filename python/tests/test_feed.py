@@ -161,6 +161,11 @@ class FeedTest(unittest.TestCase):
             self.assertEqual(got + list(client.read(from_ts=feed.checkpoint, history=feed.history)), [*changes, last])
             feed.close()
         self.assertEqual([t.changes for t in self.serve([stream]).read().transactions()], [(A,), (lines,), (B, C)])
+        client = self.serve([stream], [stream])
+        feed = client.read()
+        for _ in itertools.islice(feed.transactions(), 2):
+            position = {"from_ts": feed.checkpoint, "history": feed.history}
+        self.assertEqual(list(client.read(**position)), [B, C, last])
         for broken in block(lines, A), block(A).replace(b"\0\0\0\x0f", b"\0\0\0\x10"), block(A) + encode(last):
             with self.assertRaises(BrokenFeed):
                 list(self.serve([broken, END]).read())
