@@ -104,7 +104,7 @@ func (c *cursor) polled() <-chan time.Time {
 // pollTime is longer in a crowd, since each poll may yield a checkpoint besides those of the seals.
 func (c *cursor) pollTime() time.Duration {
 	if c.sieve.following {
-		return max(pollInterval, Jittered(c.followerPollTime()))
+		return max(pollInterval, Jittered(c.followerPollTime()), 2*c.shard.Crowd().RestAfter(int(c.source.router.size.Load())))
 	}
 	return max(pollInterval, 2*c.shard.Crowd().Rest())
 }

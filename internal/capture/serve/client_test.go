@@ -257,7 +257,7 @@ func TestEachRowAndChangeComesOnceOverAConnectionThatKeepsBreaking(t *testing.T)
 		o.From, o.Snapshot = nil, true
 		flaky := startProxy(t, w.start(unsharded).addr, 20<<10)
 		p := w.tap(w.dial(client.Config{Addresses: []string{flaky.addr}, Route: client.RouteListed}), o)
-		w.traffic(1000)
+		w.traffic(50) // The Reader reads ahead, and these are too few for more than one reconnect.
 		rows := 0
 		for done := false; !done; {
 			b := must(p.r.Next(testContext(t)))
@@ -270,8 +270,9 @@ func TestEachRowAndChangeComesOnceOverAConnectionThatKeepsBreaking(t *testing.T)
 			done = b.Checkpoint != nil
 		}
 		during := p.r.Reconnects()
+		w.traffic(1000)
 		p.catchUp()
-		if rows != 3000 || during < 3 || p.r.Reconnects() < during+3 {
+		if rows != 3000 || during < 4 || p.r.Reconnects() < during+3 {
 			t.Fatalf("%d rows, %d reconnects among them and %d in all", rows, during, p.r.Reconnects())
 		}
 	})
