@@ -52,3 +52,9 @@ All the readers' checks then stay as they were. The key travels in a header, bec
 - A failed acknowledgement is reported by a later call.
 - A reader that waits for a quiet prefix to pass a timestamp waits up to 200 ms longer, unless it gives `until`.
 - A Go or Java reader that stalls holds up to 2 or 4 MiB.
+
+## The same problem inside the node
+
+A feed sends only under a lease from control, which lasts half a second. With the oracle 150 ms away the answer took longer than that, so each batch waited for a lease of its own.
+Batches were one small checkpoint each, and the feed gained 60 ms a second. A feed that has had to wait now joins the batches that are ready, as one that waits for previous values does.
+The rule for leases is unchanged, since all of a joined batch has been read by the time that the feed checks its lease.

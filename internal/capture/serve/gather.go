@@ -18,9 +18,9 @@ const (
 	maxGatherTime = 10 * time.Millisecond
 )
 
-// A gatherer joins the batches that a cursor has ready, for a feed that asks the
-// stores for previous values. If each batch had its own round trip, the feed would
-// fall behind for good as soon as batches were sealed faster than the stores answer.
+// A gatherer joins the batches that a cursor has ready, for a feed that asks the stores for previous
+// values, or waits for a distant control to renew its lease. If each batch had its own round trip, the feed would
+// fall behind for good as soon as batches were sealed faster than those answer.
 //
 // A joined batch has only its last checkpoint, and a reader that waits seconds for one may hang up. So a wide
 // batch is no larger than all those before it together, and such a reader still gains ground with each connection.
@@ -46,7 +46,7 @@ func (g *gatherer) join(ctx context.Context) (cursor.Batch, error) {
 	g.narrow()
 	g.owns = false
 	joined, err := g.first(ctx)
-	if err != nil || len(joined.Changes) == 0 || !g.feed.askedStores {
+	if err != nil || !g.feed.awaitedControl && (len(joined.Changes) == 0 || !g.feed.askedStores) {
 		return joined, err
 	}
 	// With a context that has ended, a cursor returns only what it has ready.

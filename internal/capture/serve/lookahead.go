@@ -33,7 +33,7 @@ func (l *lookahead) Next(ctx context.Context) (cursor.Batch, error) {
 	if l.current, l.next = l.next, nil; l.current == nil {
 		l.leave()
 		b, err := l.gatherer.Next(ctx)
-		if l.admitted = err == nil && l.wide && l.feed.lookaheads.TryAcquire(1); !l.admitted {
+		if l.admitted = err == nil && l.wide && l.feed.askedStores && l.feed.lookaheads.TryAcquire(1); !l.admitted {
 			return b, err
 		}
 		l.current = l.begin(b)

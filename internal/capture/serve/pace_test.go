@@ -13,6 +13,8 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
 // A busy machine can only lower the number of checkpoints in a given time.
@@ -190,5 +192,31 @@ func TestAFeedThatIsFarBehindAsksForTheNextPreviousValuesBeforeItHasSentTheLast(
 	}
 	if got != commits || stores.overlaps.Load() == 0 {
 		t.Errorf("%d changes came, with %d lookups that overlapped", got, stores.overlaps.Load())
+	}
+}
+
+// distantControl answers later than a lease lasts.
+type distantControl struct{ *world }
+
+func (c distantControl) Horizon(ctx context.Context) (client.Timestamp, error) {
+	sleep.For(ctx, timeline.Lease+100*time.Millisecond)
+	return c.world.Horizon(ctx)
+}
+
+func TestAFeedThatWaitsForEachLeaseSendsAllThatIsReadyUnderIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.maxBatch = 1
+	const commits = 500
+	var last client.Timestamp
+	for range commits {
+		last = w.commit(put("k", "v"))
+	}
+	feed := w.start(unsharded, func(cfg *serve.Config) { cfg.Control = distantControl{w} }).feed("from=0&until=%s", last)
+	for changes, checkpoints := 0, 0; changes < commits; {
+		changes += feed.await("checkpoint").Count
+		if checkpoints++; checkpoints > commits/10 {
+			t.Fatalf("%d changes have taken %d checkpoints, each of which waits for control", changes, checkpoints)
+		}
 	}
 }
