@@ -176,8 +176,8 @@ func TestALargeLedgerClosesWithoutItsRowsAndReadsThemAfterwards(t *testing.T) {
 		"unsealed":  `DELETE FROM SEALS WHERE key = 'invoice/100000005'`,
 		"missealed": `UPDATE SEALS SET seal = 1 WHERE key = 'invoice/100000100'`,
 		"emptied":   `TRUNCATE SEALS`,
-		"dropped":   `DROP TABLE SEALS, @_lanes`,
-		"laneless":  `DELETE FROM @_lanes`,
+		"dropped":   `DROP TABLE SEALS, @_readback_lanes`,
+		"laneless":  `DELETE FROM @_readback_lanes`,
 		"rewritten": `VACUUM FULL @`,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -104,10 +104,10 @@ func TestALargeLedgerOfTheLastReleaseClosesByItsSealsThroughKills(t *testing.T) 
 		sinks = l.startBoth()
 	}
 	restart()
-	l.await(`SELECT count(*) > 0 FROM billing_lanes WHERE state ? 'seals'`)
+	l.await(`SELECT count(*) > 0 FROM billing_readback_lanes WHERE state ? 'seals'`)
 	restart()
 	// Only a close that has gone by the seals leaves a pass to be made after they were.
-	l.await(`SELECT bool_and((state->'seals'->>'read')::bigint > (state->'seals'->>'made')::bigint) FROM billing_lanes`)
+	l.await(`SELECT bool_and((state->'seals'->>'read')::bigint > (state->'seals'->>'made')::bigint) FROM billing_readback_lanes`)
 	stop()
 	load.Wait()
 	now := l.now(t)
