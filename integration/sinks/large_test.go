@@ -33,7 +33,7 @@ type largeTable struct {
 	args []string
 }
 
-func loadLargeTable(t *testing.T, flags ...string) largeTable {
+func loadLargeTable(t *testing.T, lastRelease string, flags ...string) largeTable {
 	url, file := outside.StartPostgres(t).URL, filepath.Join(t.TempDir(), "tables.yaml")
 	must(t, os.WriteFile(file, []byte(`tables: {invoices: {pattern: "invoice/{id}", columns: {amount: bigint}}}`), 0o600))
 	l := largeTable{startLab(t), t, connect(t, url), append([]string{"--url", url, "--tables", file}, flags...)}
@@ -45,7 +45,7 @@ func loadLargeTable(t *testing.T, flags ...string) largeTable {
 		l.commit(t, some...)
 	}
 	earlier := l
-	earlier.binary = outside.Earlier(t, "c8955f36")
+	earlier.binary = lastRelease
 	for _, p := range earlier.startBoth("--until", l.now(t).String()) {
 		must(t, p.Wait())
 	}
@@ -70,22 +70,30 @@ func (l largeTable) await(condition string) {
 	})
 }
 
-// alterIdleRow changes one that no load touches, and waits until one of the sinks stops for it.
-func (l largeTable) alterIdleRow(start func() []process, saying string) {
+// alterIdleRow changes one that no load touches, and returns the sink that stops for it.
+func (l largeTable) alterIdleRow(start func() []process, saying string) process {
 	_, err := l.conn.Exec(l.t.Context(), `SET rangefeed.writing = on; UPDATE invoices SET amount = 2 WHERE key = 'invoice/99999'`)
 	must(l.t, err)
-	sinks := start()
+	sinks, stopped := start(), -1
 	eventually(l.t, func() error {
-		if !strings.Contains(sinks[0].output()+sinks[1].output(), saying) {
+		if stopped = slices.IndexFunc(sinks, func(p process) bool { return strings.Contains(p.output(), saying) }); stopped < 0 {
 			return errors.New("no sink says " + saying)
 		}
 		return nil
 	})
+	return sinks[stopped]
 }
 
-func TestALargeLedgerOfTheLastReleaseClosesByItsSealsThroughKills(t *testing.T) {
+func TestLargeTablesOfTheLastRelease(t *testing.T) {
 	t.Parallel()
-	l := loadLargeTable(t, "--history", "--period", "10s")
+	lastRelease := outside.Earlier(t, "c8955f36")
+	t.Run("ALedgerClosesByItsSealsThroughKills", func(t *testing.T) { ledgerClosesByItsSeals(t, lastRelease) })
+	t.Run("APlainTableIsWrittenToWhileItIsChecked", func(t *testing.T) { plainTableIsCheckedBehind(t, lastRelease) })
+}
+
+func ledgerClosesByItsSeals(t *testing.T, lastRelease string) {
+	t.Parallel()
+	l := loadLargeTable(t, lastRelease, "--history", "--period", "10s")
 	loading, stop := context.WithCancel(t.Context())
 	var load sync.WaitGroup
 	random := chance.Of(t)
@@ -135,16 +143,17 @@ func TestALargeLedgerOfTheLastReleaseClosesByItsSealsThroughKills(t *testing.T) 
 	l.alterIdleRow(func() []process { return sinks }, "do not add up")
 }
 
-func TestALargePlainTableIsWrittenToWhileItIsChecked(t *testing.T) {
+func plainTableIsCheckedBehind(t *testing.T, lastRelease string) {
 	t.Parallel()
-	l := loadLargeTable(t)
+	l := loadLargeTable(t, lastRelease)
 	l.commit(t, "invoice/1", `{"amount":5}`, "invoice/2", "")
 	for _, p := range l.startBoth("--until", l.now(t).String()) {
 		must(t, p.Wait())
 	}
-	l.alterIdleRow(func() []process { return l.startBoth("--until", l.now(t).String()) }, "has been altered")
-	// Only a sink that writes before it has read the table can have passed the edit.
-	l.await(`SELECT count(*) = 2 AND min(checkpoint) = max(checkpoint) FROM billing_progress`)
+	stopped := l.alterIdleRow(func() []process { return l.startBoth("--until", l.now(t).String()) }, "has been altered")
+	if !strings.Contains(stopped.output(), "msg=copying") {
+		t.Errorf("the sink has read the table before it began to copy:\n%s", stopped.output())
+	}
 	for range 2 {
 		for _, p := range l.startBoth("--resend", "invoices", "--until", l.now(t).String()) {
 			must(t, p.Wait())
