@@ -7,12 +7,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	tikverr "github.com/tikv/client-go/v2/error"
-	"github.com/tikv/client-go/v2/tikv"
-	"github.com/tikv/client-go/v2/txnkv/transaction"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -158,7 +155,7 @@ func (f *File) commit(ctx context.Context, db *kv.DB, batch []row, count *Result
 			return err
 		}
 		unheard = nil // It has not written these rows.
-		if err = put(ctx, db, txn.Start(), rows); err == nil {
+		if err = put(ctx, txn, rows); err == nil {
 			*count = next
 		} else if tikverr.IsErrorUndetermined(err) {
 			unheard = txn
@@ -199,22 +196,13 @@ func (f *File) choose(ctx context.Context, db *kv.DB, txn *kv.Txn, batch []row, 
 	return rows, nil
 }
 
-// put commits rows, unless one of their keys has had a commit since start.
-func put(ctx context.Context, db *kv.DB, start kv.Timestamp, rows []row) error {
-	txn, err := db.TiKV().Begin(tikv.WithStartTS(uint64(start)))
-	if err != nil {
-		return err
-	}
-	// The client commits all keys but the first in the background. Waiting for it bounds the locks that are held.
-	var background sync.WaitGroup
-	defer func() { _ = txn.Rollback() }() // This does nothing after Commit.
-	txn.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { background.Add(1) }, Post: background.Done})
+// put commits rows, unless one of their keys has had a commit since txn began.
+func put(ctx context.Context, txn *kv.Txn, rows []row) error {
 	for _, r := range rows {
 		if err := txn.Set(r.key, r.value); err != nil {
 			return err
 		}
 	}
-	err = txn.Commit(ctx)
-	background.Wait()
+	_, err := txn.Commit(ctx)
 	return err
 }
