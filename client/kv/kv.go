@@ -16,7 +16,7 @@
 //
 // # Overloads
 //
-// A DB keeps only as many calls under way as end within about half a second of the best time that it has seen. Others wait
+// A DB keeps only as many calls under way as end within the best time that it has seen, plus 0.5 to 1.5 s by their deadlines. Others wait
 // unsent, and a burst is served in order. If calls go on coming faster than they can end, the newest go first, and those that have
 // waited for a quarter of the time to their deadline, or for ten seconds, fail with [ErrOverloaded]. They have written nothing.
 //

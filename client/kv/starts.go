@@ -13,28 +13,37 @@ import (
 const (
 	// Spare starts are ordered at most once in orderGap.
 	orderGap = 5 * time.Millisecond
-	// While the oracle sheds, it is asked once in shedPause, for twice as many timestamps as it last let in, or for leastAsked.
+	// While the oracle sheds, it is asked once in shedPause, for twice as many timestamps as it has lately let in, or for leastAsked.
 	shedPause, leastAsked = 20 * time.Millisecond, 32
 	// A transaction waits for that for half of the time to its deadline, and at most for maxShedWait.
 	maxShedWait = 10 * time.Second
 )
 
+// A timeSource is a [pdconn.Conn].
+type timeSource interface {
+	Consecutive(ctx context.Context, count int) (Timestamp, error)
+	Timestamps(count int, deliver func(first Timestamp))
+	Demoted() bool
+}
+
 // starts hands out start timestamps that the oracle has not shed. A transaction with any other would only be refused, so it is never sent.
 type starts struct {
-	conn *pdconn.Conn
+	conn timeSource
 
 	mu        sync.Mutex
 	spares    sequence.Spares
 	unordered int
 	orderedAt time.Time
 	waiting   list.List // Of those that were shed.
-	asking    bool
+	asking    bool      // A goroutine serves those.
+	shedding  bool      // New calls join them, and do not ask for themselves.
 	shed      uint64
 }
 
 type shedStart struct {
-	count int
-	given chan givenStart
+	count  int
+	number uint64 // In the order of their coming.
+	given  chan givenStart
 }
 
 type givenStart struct {
@@ -59,7 +68,7 @@ func (s *starts) spare() Timestamp {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.asking {
+	if s.shedding {
 		return 0
 	}
 	now := time.Now()
@@ -84,17 +93,17 @@ func anyShed(first Timestamp, count int) bool {
 // admitted returns the first of one or two consecutive timestamps that are not shed. In an overload it waits for them, or fails with ErrOverloaded.
 func (s *starts) admitted(ctx context.Context, count int) (Timestamp, error) {
 	s.mu.Lock()
-	shedding := s.asking
+	shedding := s.shedding
 	s.mu.Unlock()
 	if !shedding {
 		if first, err := s.any(ctx, count); err != nil || !anyShed(first, count) {
 			return first, err
 		}
 	}
-	mine := shedStart{count, make(chan givenStart, 1)}
 	s.mu.Lock()
+	mine := shedStart{count, s.shed, make(chan givenStart, 1)}
 	place := s.waiting.PushBack(mine)
-	if s.shed++; !s.asking {
+	if s.shed, s.shedding = s.shed+1, s.shedding || !shedding; !s.asking {
 		s.asking = true
 		go s.askWhileAnyWaits()
 	}
@@ -126,31 +135,37 @@ func (s *starts) askWhileAnyWaits() {
 		if wasShed {
 			time.Sleep(shedPause)
 		}
-		// Only those who wait already may have the answer. One who came later could miss a commit that it has heard of.
-		var askers []*list.Element
-		count := 0
 		s.mu.Lock()
+		count, came := 0, s.shed
 		for e := s.waiting.Front(); e != nil && count < most; e = e.Next() {
-			askers, count = append(askers, e), count+e.Value.(shedStart).count
+			count += e.Value.(shedStart).count
 		}
-		s.asking = count > 0
+		s.asking, s.shedding = count > 0, s.shedding && count > 0
 		s.mu.Unlock()
 		if count == 0 {
 			return
 		}
 		first, err := s.any(context.Background(), count)
-		next, given := first, 0
 		s.mu.Lock()
-		for _, e := range askers {
-			asker := e.Value.(shedStart)
-			if err != nil || !anyShed(next, asker.count) {
-				s.waiting.Remove(e)
-				asker.given <- givenStart{next, err}
-				given += asker.count
-			}
-			next += Timestamp(asker.count)
-		}
+		given, unserved := s.handOut(first, count, came, err)
+		// One answer with nothing in it says little, since a busy oracle gives its timestamps in bursts.
+		most, wasShed = min(max(2*given, most*7/8, leastAsked), pdconn.MaxTimestamps-1), anyShed(first, count)
+		s.shedding = unserved
 		s.mu.Unlock()
-		most, wasShed = min(max(2*given, leastAsked), pdconn.MaxTimestamps-1), given < count
 	}
+}
+
+// handOut gives an answer to those who still wait, and came before it was asked for. One who came later could miss a commit that it has heard of.
+// It reports whether any of those are left. It needs the lock.
+func (s *starts) handOut(first Timestamp, count int, came uint64, err error) (given int, unserved bool) {
+	for e := s.waiting.Front(); e != nil && e.Value.(shedStart).number < came; e = s.waiting.Front() {
+		asker, next := e.Value.(shedStart), first+Timestamp(given)
+		if err == nil && (given+asker.count > count || anyShed(next, asker.count)) {
+			return given, true
+		}
+		s.waiting.Remove(e)
+		asker.given <- givenStart{next, err}
+		given += asker.count
+	}
+	return given, false
 }

@@ -69,6 +69,7 @@ type Client struct {
 	onlyFallback bool
 	stats        Stats
 	frames       []byte
+	written      []*conn // Those that the step has given something to send.
 }
 
 // Stats are what a client has counted.
@@ -116,6 +117,12 @@ func (c *Client) do(f func()) {
 	if !first {
 		return
 	}
+	for _, to := range c.runSteps() {
+		c.drain(to, false)
+	}
+}
+
+func (c *Client) runSteps() (written []*conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.dueMu.Lock()
@@ -129,6 +136,8 @@ func (c *Client) do(f func()) {
 	clear(steps)
 	c.spent = steps[:0]
 	c.flushLinks()
+	written, c.written = c.written, nil
+	return written
 }
 
 // await is do, and returns once f has run.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,8 +38,11 @@ type conn struct {
 	socket *rpc.Socket // Beneath TLS.
 	in     *bufio.Reader
 	heard  atomic.Bool // Bytes have come since the last sweep.
-	// writing says that a goroutine is finishing a write that the socket had no room for. The client's mutex guards it.
-	writing bool
+
+	mu         sync.Mutex
+	out, spare []byte
+	writing    bool // Somebody is taking out to the socket.
+	wanted     bool // A link has calls that out had no room for.
 }
 
 func (c *conn) close() { _ = c.socket.Close() } // Its reader finds out.
@@ -107,23 +111,55 @@ func (c *Client) upgrade(made *conn, address string) error {
 	return errNoCall // If the writer is not allowed in, the older call says so too.
 }
 
-// write never waits. It is called in a step, and not while to is writing.
+// hasRoom reports whether more may be written. If not, a step follows once it may.
+func (c *conn) hasRoom() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wanted = len(c.out) >= maxMessageBytes
+	return !c.wanted
+}
+
+// write is called in a step. The message goes once that has let go of the client's mutex, since on some networks a write takes long.
 func (c *Client) write(to *conn, message []byte) {
 	c.stats.Messages++
-	sent, err := to.socket.TryWrite(to.Conn, message)
-	if err != nil {
-		to.close()
+	to.mu.Lock()
+	defer to.mu.Unlock()
+	if to.out = append(to.out, message...); !to.writing {
+		to.writing, c.written = true, append(c.written, to)
 	}
-	if to.writing = !sent; sent {
-		return
-	}
-	c.spawn(func() {
-		if to.socket.Flush() != nil {
-			to.close()
+}
+
+// drain never waits, unless it may. It leaves the rest to a goroutine once the socket is full.
+func (c *Client) drain(to *conn, mayWait bool) {
+	for {
+		to.mu.Lock()
+		message, wanted := to.out, to.wanted
+		to.out, to.spare, to.wanted, to.writing = to.spare[:0], message, false, len(message) > 0
+		if cap(message) > bufferBytes {
+			to.spare = nil
+		}
+		to.mu.Unlock()
+		if len(message) == 0 {
 			return
 		}
-		c.do(func() { to.writing = false })
-	})
+		sent, err := to.socket.TryWrite(to.Conn, message)
+		rest := func() {
+			if err != nil || to.socket.Flush() != nil {
+				to.close()
+			} else if wanted {
+				c.do(func() {})
+			}
+		}
+		if mayWait {
+			rest()
+		} else if !sent || wanted || err != nil {
+			go func() { // It ends with the connection, at the latest.
+				rest()
+				c.drain(to, true)
+			}()
+			return
+		}
+	}
 }
 
 // readReplies has one step take all the replies that have come together.

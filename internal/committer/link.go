@@ -115,7 +115,7 @@ func (c *Client) flushLinks() {
 			lingers = true
 			return len(l.queue) == 0
 		}
-		for len(l.queue) > 0 && (l.fallsBack() || l.conn != nil && !l.conn.writing) {
+		for len(l.queue) > 0 && (l.fallsBack() || l.conn != nil && l.conn.hasRoom()) {
 			c.post(l)
 		}
 		return len(l.queue) == 0
@@ -272,7 +272,7 @@ func (c *Client) checkSilence(l *link) {
 	}
 	allowance := l.farSweeps + min(l.owedBytes, commitcall.MaxRequestBytes)/bytesPerSweep
 	switch {
-	case l.quiet == pingSweeps && l.conn != nil && !l.conn.writing:
+	case l.quiet == pingSweeps && l.conn != nil:
 		c.write(l.conn, appendPing(nil))
 	case l.quiet > silentSweeps+allowance && !l.silent:
 		c.fellSilent(l, fmt.Sprintf("store %d has fallen silent", l.store))

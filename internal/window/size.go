@@ -7,8 +7,9 @@ import (
 
 const (
 	firstPlaces, leastPlaces = 1024, 16
-	// Calls may take slack longer than the best that has been seen, or twice that best. With less, the stalls of shared machines would pass for a queue.
-	slack = 500 * time.Millisecond
+	// A call may take longer than the best that has been seen by one part in slackShare of the time to its deadline, within these bounds,
+	// or twice that best. On 400 shared machines the median swings between 200 and 600 ms with no queue that a writer could shorten.
+	slackShare, leastSlack, maxSlack = 5, 500 * time.Millisecond, 1500 * time.Millisecond
 	// The size is set anew after each round, which lasts for roundTime and has roundCalls, or else lasts for maxRoundTime.
 	roundTime, roundCalls, maxRoundTime = 100 * time.Millisecond, 8, time.Second
 	// keptCalls of a round are enough for its medians.
@@ -28,6 +29,7 @@ const (
 type size struct {
 	places int
 	best   time.Duration // The least median of a round, or zero before the first.
+	slack  time.Duration // The last round's median.
 
 	roundBegan time.Time
 	calls      []call // A sample of the round's.
@@ -47,14 +49,19 @@ type call struct {
 	failed, lapsed bool
 }
 
-func (s *size) target() time.Duration { return s.best + max(s.best, slack) }
+func (c call) slack() time.Duration {
+	if c.allowed <= 0 {
+		return maxSlack
+	}
+	return min(max(c.allowed/slackShare, leastSlack), maxSlack)
+}
 
 // lapse returns for how long a call holds its place.
-func (s *size) lapse() time.Duration { return 2 * s.target() }
+func (s *size) lapse() time.Duration { return 2 * (s.best + max(s.best, s.slack, leastSlack)) }
 
 // room returns how many times as many calls could have been open beside c.
 func (s *size) room(c call) float64 {
-	target := s.target()
+	target := s.best + max(s.best, c.slack())
 	if c.allowed > 0 {
 		target = max(min(target, c.allowed/2), 2*s.best)
 	}
@@ -92,6 +99,7 @@ func (s *size) endRound() {
 	if sound && (s.best == 0 || took < s.best) {
 		s.best = max(took, 1)
 	}
+	s.slack = time.Duration(s.median(func(c call) float64 { return float64(c.slack()) }))
 	const slow, relief = 0.8, 3
 	room, among := s.median(s.room), s.median(func(c call) float64 { return float64(c.among) })
 	switch alike := max(took, s.slow.took)-min(took, s.slow.took) < s.slow.took/4; {

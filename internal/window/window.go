@@ -7,6 +7,7 @@
 package window
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -46,11 +47,12 @@ type counts struct{ came, letIn, ended, refused int }
 
 // A Place is one call's. Only that call may use it.
 type Place struct {
-	window  *Window
-	began   time.Time
-	allowed time.Duration // Until its deadline, or zero.
-	among   int           // The calls that were open when it began, itself included.
-	element *list.Element // It is nil once the place no longer counts.
+	window   *Window
+	began    time.Time
+	allowed  time.Duration // Until its deadline, or zero.
+	patience time.Duration // That of WithPatience, or zero.
+	among    int           // The calls that were open when it began, itself included.
+	element  *list.Element // It is nil once the place no longer counts.
 }
 
 type waiter struct {
@@ -65,7 +67,8 @@ func New() *Window { return &Window{size: size{places: firstPlaces}} }
 
 type patienceKey struct{}
 
-// WithPatience has calls wait for no longer than d in a window that is outrun. It is for callers whose real deadline is not known.
+// WithPatience has calls wait for no longer than d in a window that is outrun, and take little more than that once they are let in.
+// It is for callers whose real deadline is not known.
 func WithPatience(ctx context.Context, d time.Duration) context.Context {
 	return context.WithValue(ctx, patienceKey{}, d)
 }
@@ -91,6 +94,7 @@ func (p *Place) take(ctx context.Context, line *list.List) error {
 	}
 	w, now := p.window, time.Now()
 	deadline, _ := ctx.Deadline()
+	p.patience, _ = ctx.Value(patienceKey{}).(time.Duration)
 	w.mu.Lock()
 	w.period.came++
 	if w.lapse(now); w.open.Len() < w.size.places && w.waiting() == 0 {
@@ -132,11 +136,8 @@ var never = time.Unix(1<<40, 0)
 
 func newWaiter(ctx context.Context, p *Place, now time.Time) *waiter {
 	wait := &waiter{place: p, hopeless: never, answer: make(chan bool, 1)}
-	patience, ok := ctx.Value(patienceKey{}).(time.Duration)
-	if !ok {
-		patience = maxPatience
-	}
-	if wait.deadline, ok = ctx.Deadline(); ok {
+	patience := cmp.Or(p.patience, maxPatience)
+	if wait.deadline, _ = ctx.Deadline(); !wait.deadline.IsZero() {
 		left := wait.deadline.Sub(now)
 		// A call that began any later would mostly end with an unknown outcome.
 		patience, wait.hopeless = min(patience, left/patienceShare), wait.deadline.Add(-min(left/3, maxPatience))
@@ -197,6 +198,9 @@ func (w *Window) admit(p *Place, deadline, now time.Time) {
 	if p.began, p.among, p.allowed = now, w.open.Len(), 0; !deadline.IsZero() {
 		p.allowed = deadline.Sub(now)
 	}
+	if p.patience > 0 {
+		p.allowed = min(cmp.Or(p.allowed, slackShare*p.patience), slackShare*p.patience)
+	}
 }
 
 // lapse stops counting the calls that take far longer than the rest. They wait for a dead range or in their callers' code, and must hold up no others.
@@ -251,8 +255,9 @@ func (w *Window) tick() {
 func (w *Window) endPeriod() {
 	const margin = 10 // One part in so many is no difference.
 	p := w.period
+	served := max(p.letIn, p.ended) // A window that shrinks lets in fewer than end.
 	w.period, w.impatient, w.newestFirst = counts{}, max(w.impatient-1, 0), max(w.newestFirst-1, 0)
-	if w.outrunFor++; p.ended == 0 || p.came <= p.letIn+p.letIn/margin {
+	if w.outrunFor++; p.ended == 0 || p.came <= served+served/margin {
 		w.outrunFor = 0
 	}
 	if w.outrunFor >= outrunPeriods || w.impatient > 0 && w.outrunFor > 0 {

@@ -196,3 +196,29 @@ func TestACallThatHasDoneWorkGoesAheadOfNewOnes(t *testing.T) {
 		}
 	})
 }
+
+// On shared machines the time of all calls swings and stalls, whatever a writer does.
+func TestSwingsOfTheLatencyThatNoQueueCausesHoldNoCallBack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l, began := newLoad(2, 10*time.Second, nil), time.Now()
+		l.serve = func(ctx context.Context, call int) bool {
+			takes := time.Duration([]int{80, 200, 600, 250, 900, 700, 180, 1200}[int(time.Since(began).Seconds())/2%8]) * time.Millisecond
+			if call%10 == 0 { // Its store is slow.
+				takes *= 4
+			}
+			return sleep.For(ctx, takes)
+		}
+		defer l.all.Wait()
+		for range 32 {
+			l.offer(3000, time.Second)
+			for _, w := range l.windows {
+				w.mu.Lock()
+				if waiting := w.waiting(); waiting > 750 || l.refused.Load() > 0 {
+					t.Errorf("after %s, %d calls wait and %d were refused", time.Since(began), waiting, l.refused.Load())
+				}
+				w.mu.Unlock()
+			}
+		}
+	})
+}

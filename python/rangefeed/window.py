@@ -15,8 +15,8 @@ from .background import Loop
 from .errors import Overloaded
 
 _FIRST_PLACES, _LEAST_PLACES, _SPARE_PLACES, _MAX_GROWTH, _FADING = 256, 16, 2, 8, 0.97
-_SLACK_SECONDS = 0.5
-"""Calls may take this much longer than the best that has been seen, or twice that best."""
+_SLACK_SHARE, _LEAST_SLACK, _MAX_SLACK = 5, 0.5, 1.0
+"""Calls may take longer than the best that has been seen by one part in so many of the time for which the writer tries, within these bounds, or twice that best."""
 _ROUND_SECONDS, _ROUND_CALLS, _MAX_ROUND_SECONDS = 0.1, 8, 1.0
 _TICK_SECONDS, _PERIOD_TICKS, _OUTRUN_PERIODS = 0.025, 10, 4
 _MAX_PATIENCE, _LEAST_WAIT = 10.0, 6.0
@@ -25,12 +25,12 @@ _MAX_PATIENCE, _LEAST_WAIT = 10.0, 6.0
 class Size:
     """Says how many calls may be open. Behind a bottleneck, a call's time is in proportion to the calls that were open when it began."""
 
-    def __init__(self) -> None:
-        self.places, self._best = _FIRST_PLACES, 0.0
+    def __init__(self, slack: float = _LEAST_SLACK) -> None:
+        self.places, self._best, self._slack = _FIRST_PLACES, 0.0, slack
         self._slow = 0.0, 0.0  # The calls that were open in a slow round, and the time that they took.
 
     def target(self) -> float:
-        return self._best + max(self._best, _SLACK_SECONDS)
+        return self._best + max(self._best, self._slack)
 
     def end_round(self, calls: list[tuple[int, float]]) -> None:
         """Takes, for each call that has succeeded, how many were open at its start and how long it took."""
@@ -81,8 +81,8 @@ class Place:
 class _Room:
     """One process's share of a window. Only the loop calls its methods."""
 
-    def __init__(self, loop: Loop) -> None:
-        self.loop, self.size, self.round_began = loop, Size(), time.monotonic()
+    def __init__(self, loop: Loop, slack: float) -> None:
+        self.loop, self.size, self.round_began = loop, Size(slack), time.monotonic()
         self.open: dict[Place, None] = {}  # The oldest first.
         self.calls: list[tuple[int, float]] = []
         self.lines: tuple[collections.deque[Place], ...] = collections.deque(), collections.deque()
@@ -126,7 +126,7 @@ class _Room:
 
     def _end_period(self) -> None:
         """Takes neither a burst nor a stall for an overload. In the first calls soon stop coming, and in the second none ends."""
-        self._outrun_for = self._outrun_for + 1 if self.ended and self._came > 1.1 * self._let_in else 0
+        self._outrun_for = self._outrun_for + 1 if self.ended and self._came > 1.1 * max(self._let_in, self.ended) else 0
         outrun = self._outrun_for >= _OUTRUN_PERIODS or self._impatient > 1 and self._outrun_for > 0
         self._impatient = _OUTRUN_PERIODS if outrun else max(self._impatient - 1, 0)
         self._newest_first = _OUTRUN_PERIODS if self._refused > 0.1 * self._let_in else max(self._newest_first - 1, 0)
@@ -137,12 +137,13 @@ class Window:
     def __init__(self, seconds: float) -> None:
         """`seconds` is for how long the writer tries."""
         self._patience, self._longest = min(seconds / 4, _MAX_PATIENCE), min(max(seconds, _LEAST_WAIT), threading.TIMEOUT_MAX / 4)
+        self._slack = min(max(seconds / _SLACK_SHARE, _LEAST_SLACK), _MAX_SLACK)
         self._rooms: dict[Loop, _Room] = {}
 
     def enter(self, *, ahead: bool = False) -> Place:
         """Waits for a place, or raises Overloaded. A call that has already done some work goes `ahead` of the others."""
         loop = Loop.here()
-        room = self._rooms.get(loop) or self._rooms.setdefault(loop, _Room(loop))
+        room = self._rooms.get(loop) or self._rooms.setdefault(loop, _Room(loop, self._slack))
         place = Place(room)
         if len(room.open) < room.size.places and not any(room.lines):
             room.admit(place)

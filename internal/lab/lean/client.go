@@ -24,8 +24,8 @@ const (
 	lastTry = time.Second
 	// So many goroutines wait for the next transaction, since a new one would have to grow its stack again.
 	maxIdleWorkers = 4096
-	// A second in which new transactions wait this long for a core counts as saturated.
-	saturatedWait = 50 * time.Millisecond
+	// A second in which new transactions wait this long for a core counts as saturated. A shared machine alone causes shorter waits.
+	saturatedWait = 200 * time.Millisecond
 )
 
 // Config says where the cluster is and how to treat it.

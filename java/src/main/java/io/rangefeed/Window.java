@@ -53,7 +53,7 @@ final class Window {
   private static final Executor NEXT_TICK = CompletableFuture.delayedExecutor(TICK_MS, TimeUnit.MILLISECONDS, AtOnce.THREADS);
 
   private final long patienceMs, longestMs;
-  private final WindowSize size = new WindowSize();
+  private final WindowSize size;
   /** The oldest first. */
   private final Set<Place> open = new LinkedHashSet<>();
   /** Calls that have already done some work have the first. */
@@ -63,6 +63,7 @@ final class Window {
   private int ticks, outrunFor, impatient, newestFirst;
 
   Window(long giveUpMs) {
+    size = new WindowSize(giveUpMs);
     patienceMs = Math.min(giveUpMs / 4, MAX_PATIENCE_MS);
     longestMs = Math.max(giveUpMs, LEAST_WAIT_MS);
   }
@@ -141,7 +142,7 @@ final class Window {
 
   /** Takes neither a burst nor a stall for an overload. In the first calls soon stop coming, and in the second none ends. */
   private void endPeriod() {
-    outrunFor = ended > 0 && came > 1.1 * letIn ? outrunFor + 1 : 0;
+    outrunFor = ended > 0 && came > 1.1 * Math.max(letIn, ended) ? outrunFor + 1 : 0;
     impatient = outrunFor >= OUTRUN_PERIODS || impatient > 1 && outrunFor > 0 ? OUTRUN_PERIODS : Math.max(impatient - 1, 0);
     newestFirst = refused > 0.1 * letIn ? OUTRUN_PERIODS : Math.max(newestFirst - 1, 0);
     came = letIn = ended = refused = 0;

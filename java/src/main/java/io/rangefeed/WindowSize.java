@@ -9,19 +9,25 @@ final class WindowSize {
   private record Call(int among, double ms) {}
 
   private static final int FIRST = 1024, LEAST = 16, SPARE = 2, MAX_GROWTH = 8, ROUND_CALLS = 8, KEPT_CALLS = 256;
-  /** Calls may take SLACK_MS longer than the best that has been seen, or twice that best. */
-  private static final double SLACK_MS = 500, ROUND_MS = 100, MAX_ROUND_MS = 1000, FADING = 0.97;
+  private static final double LEAST_SLACK_MS = 500, MAX_SLACK_MS = 1500, ROUND_MS = 100, MAX_ROUND_MS = 1000, FADING = 0.97;
 
   int places = FIRST;
 
   private final List<Call> calls = new ArrayList<>();
+  /** Calls may take this much longer than the best that has been seen, or twice that best. */
+  private final double slackMs;
+
   private double bestMs;
   private long roundBegan = Patience.millis();
   /** The calls that were open in a slow round, and the time that they took. */
   private double slowAmong, slowMs;
 
+  WindowSize(long giveUpMs) {
+    slackMs = Math.min(Math.max(giveUpMs / 5.0, LEAST_SLACK_MS), MAX_SLACK_MS);
+  }
+
   double targetMs() {
-    return bestMs + Math.max(bestMs, SLACK_MS);
+    return bestMs + Math.max(bestMs, slackMs);
   }
 
   /** Takes a call that has succeeded, or has failed for the load. */
