@@ -63,9 +63,9 @@ func RunWithLog(seed uint64, logf func(format string, args ...any)) Result {
 	return w.play(func() {
 		w.switchLog(pick(w, pb.DecisionLog_MODE_ON, pb.DecisionLog_MODE_ON, pb.DecisionLog_MODE_SHADOW, pb.DecisionLog_MODE_OFF))
 		w.build()
-		w.spawn(func(a *actor) {
-			a.harmWith(w.harmSetting, w.slowDownLog, w.beginTimeline, w.cutFromLog, w.overtakeVotes, w.replaceAmidSync)
-		})
+		// Each of the last three makes a gap, which hides for a second whatever is wrong with guards.
+		faults := []func(*machine) func(){w.slowDownLog, w.cutFromLog, w.overtakeVotes, w.harmSetting, w.beginTimeline, w.replaceAmidSync}
+		w.spawn(func(a *actor) { a.harmWith(faults[:[...]int{6, 3, 6, 2}[seed%4]]...) })
 		if w.oneIn(2) {
 			w.startStalls()
 		}
@@ -91,7 +91,7 @@ func (w *world) harmSetting(*machine) func() {
 }
 
 func (w *world) slowDownLog(*machine) func() {
-	w.slowLog = w.upTo(pick(w, 30*ms, 400*ms))
+	w.slowLog = w.upTo(pick(w, 30*ms, 400*ms, 2*time.Second)) // Locks then outrun their guards.
 	w.note("log: slow disks", w.slowLog)
 	return func() { w.slowLog = 0 }
 }
