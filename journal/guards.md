@@ -42,12 +42,39 @@ The frontier is thus the same with and without guards, whatever becomes of the o
 |---|---|
 | A range's first two-phase lock in a while | The prewrite waits for a guard of that range, with a life of 250 ms |
 | A lock is taken or still there after half of that life | It asks for the next, with a life of 1 s. So a range with a lock every 500 ms or sooner waits only once |
-| Eight ranges need one within a second | It keeps a guard of all keys, renewed three times a second, until fewer do. No prewrite waits, and the checkpoint is the frontier |
+| Eight ranges need one within a second | It keeps a guard of all keys, renewed three times a second, until fewer than three do for two seconds. No prewrite waits, and the checkpoint is the frontier |
 | A split | Both halves keep the guard |
 | A merge or an election | The range's own guards are dropped, even one that is on its way. Gaps and guards of all keys still count |
 
 I chose eight by reasoning and did not tune it. The floors of the design's trial put the p99 lag among 400 stalling stores at 350, 700 and 1,070 ms with 1, 4 and 20 guarded ranges, against 2,275 ms at the frontier.
 So little of the gain is left once one store alone has eight.
+
+## What guards cost
+
+These are from a quiet machine of 32 cores, with three runs of each, taken in turn.
+
+**With the log off, nothing that can be measured.** The reference load in two phases (`rangefeed bench --commit two-phase --duration 10s`, 20,000 a second) ran with one generator against the nodes from just before guards, and from 30 minutes of changes later.
+
+| Median (range) | Without guards | With them |
+|---|---|---|
+| Commit p50, ms | 19.9 (19.2–21.4) | 20.0 (18.8–20.2) |
+| Commit p99, ms | 30.2 (28.9–46.6) | 31.2 (28.5–34.6) |
+| Lag p99, ms | 30.6 (29.9–55.4) | 31.8 (29.3–34.7) |
+| The stores' µs a commit | 407 (392–461) | 413 (383–418) |
+
+**With the log on, beside sequenced writers, a sparse prewrite waits for one round of the log.** [A probe](guards-probe.patch) ran 500 sequenced commits a second on three stores and 120 ranges, and timed TiKV's client as it committed one random key.
+That time is a prewrite, a timestamp and a commit. Six such clusters shared the machine's disk, with five cores each.
+
+| TiKV's commits a second | p50 with the log off, ms | With it on | Prewrites that waited | Of 16,000 changes, joined ahead |
+|---|---|---|---|---|
+| 4 | 9.6 (9.3–10.5) | 13.6 (13.2–15.5) | All | 10,000 to 11,400 |
+| 20 | 8.7 (8.1–9.8) | 11.0 (10.5–11.9) | 28 to 45% | 2 to 232 |
+| 300 | 10.0 (9.3–11.1) | 11.2 (10.6–12.4) | None | 2 to 20 |
+
+So the aim that TiKV's clients are no slower is missed in that one case, by 4 ms. I know of no safe way to overlap the guard with the lock's replication. The last row's 1 ms is not from guards, since no prewrite waited, and I did not trace it.
+
+The middle row had both costs. Each store was near the limit of eight, and went to and fro, while one guard of all keys anywhere stops the join. That is why the guard of all keys now stays until fewer than three ranges need it.
+The table is from before that change.
 
 ## The model
 

@@ -32,7 +32,7 @@ func (t *partsTxn) rule(n *node, v sequence.Verdict) {
 
 func (c *partsRig) staysLocked(n *node) {
 	c.Helper()
-	if c.run(time.Second); n.locks() == 0 {
+	if c.run(time.Second); len(n.replica("a").table.Holders()) == 0 { // The store has the other part's lock too.
 		c.Fatal("the part has ended")
 	}
 }

@@ -25,9 +25,9 @@ import (
 const (
 	// A range's first guard in a while is brief, since capture waits for the range for as long. Any that follow last longer.
 	briefLife, longLife = 250 * time.Millisecond, sequence.MaxGuardLife
-	// Once manyRanges have needed a guard within longLife, the store keeps one of all keys instead.
-	// Its prewrites then wait for none, and the checkpoint is the frontier.
-	manyRanges = 8
+	// Once manyRanges have needed a guard within longLife, the store keeps one of all keys instead, until fewer than fewRanges do.
+	// Its prewrites then wait for none, and the checkpoint is the frontier. A store that went to and fro would have both costs.
+	manyRanges, fewRanges = 8, 3
 	// maxStretches bounds a cover. To forget a guard is always safe.
 	maxStretches = 16
 )
@@ -105,13 +105,14 @@ type guards struct {
 	// So many ranges have needed a guard in the period that ends at periodEnd, and in the one before.
 	needy, needyBefore int
 	periodEnd          timestamp.TS
+	many               bool
 }
 
 // HearGap takes the latest gap in the log. It must have been named no earlier than fence was handed out.
 func (rs *Resolver) HearGap(gap sequence.Gap, fence timestamp.TS) {
 	rs.allKeys.add(stretch{gap.After, gap.End.Add(sequence.MaxGuardLife)})
 	rs.logging = gap.End < fence
-	if rs.count(fence); rs.logging && rs.many() {
+	if rs.count(fence); rs.logging && rs.many {
 		rs.renewAllKeys(fence)
 	}
 }
@@ -161,11 +162,12 @@ func twoPhase(h *txn.Holder) bool { return !h.Sequenced() }
 func (rs *Resolver) keepGuarded(r *Range, now timestamp.TS) {
 	if rs.count(now); r.countedIn != rs.periodEnd {
 		r.countedIn, rs.needy = rs.periodEnd, rs.needy+1
+		rs.many = rs.many || rs.needy >= manyRanges
 	}
 	switch {
 	case !rs.logging:
 		return
-	case rs.many():
+	case rs.many:
 		rs.renewAllKeys(now)
 		return
 	case now.Add(briefLife) < rs.allKeys.end(timestamp.Max):
@@ -197,11 +199,7 @@ func (rs *Resolver) ask(c *cover, keys span.Span, life time.Duration) {
 // count begins a new period if the last has ended.
 func (g *guards) count(now timestamp.TS) {
 	if now >= g.periodEnd {
-		if g.needyBefore = g.needy; now >= g.periodEnd.Add(longLife) {
-			g.needyBefore = 0
-		}
-		g.needy, g.periodEnd = 0, now.Add(longLife)
+		g.many = g.many && max(g.needy, g.needyBefore) >= fewRanges && now < g.periodEnd.Add(longLife)
+		g.needy, g.needyBefore, g.periodEnd = 0, g.needy, now.Add(longLife)
 	}
 }
-
-func (g *guards) many() bool { return max(g.needy, g.needyBefore) >= manyRanges }

@@ -128,7 +128,14 @@ func TestAStoreThatNeedsManyGuardsKeepsOneOfAllKeysForAsLong(t *testing.T) {
 	if asked > manyRanges+16 {
 		t.Errorf("5 s took %d guards", asked)
 	}
-	for range 4 * longLife / interval {
+	for i := range 250 { // Five ranges a second would not have begun it.
+		if i%10 == 0 && !s.mayLock(ranges[i/10]) {
+			t.Fatalf("lock %d of the sparse ones waited", i/10)
+		}
+		s.round()
+		s.grant()
+	}
+	for range 5 * longLife / interval {
 		s.round()
 		s.grant()
 	}
