@@ -105,4 +105,4 @@ with a part in doubt and a deposed leader alive throughout. On paper that can te
 
 `TestSeedsWithALog` runs the real sequencer, verdicts, guards and join over a modelled log. The log is switched at random, is slow, loses unsynced batches in a failover, and on one seed in four is lost altogether.
 On half of the seeds, stores and capture nodes stall as shared machines do. Beside the usual checks, the audit holds each watermark to the rule of guards, since the join's other waits would hide most breaches.
-[The planted bugs](planted-bugs.md) show what it catches.
+[The planted bugs](planted-bugs.md#the-log-of-decisions) show what it catches.

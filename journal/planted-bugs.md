@@ -5,7 +5,7 @@ A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 242 was caught:** the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 266 was caught:** those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
 - The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
@@ -315,3 +315,38 @@ The simulation caught 23 of the 33. Each of the others has a test that stages it
 | `cancel-frees-foreign-lock` | A part's cancel leaves a two-phase lock with the same start alone | not in 300 | `TestNoPartEndsATwoPhaseLock` |
 | `stamp-only-if-first` | A question finds a part's commit behind other transactions' (`FindBySignature`) | 2 (a vote is false) | `TestASealedPartLearnsOfAnotherPartsCommit` |
 | `stamp-collected-early` | The record of a part's commit stays until the horizon passes the commit | not in 300 | `TestASealedPartLearnsOfAnotherPartsCommit` |
+
+## The log of decisions
+
+These undo the rules of [the log, the join and the guards](guards.md#the-model). They were planted when they were added, against the 150 seeds of `TestSeedsWithALog`, which caught 19 of the 24.
+The log's copies on control's disks are not simulated, and have no planted bug here. The model shows that each of their rules is needed.
+
+At first the simulation caught hardly any of the log's own bugs, since a wrong answer needs several rare moments at once. So its audit now holds each stamp and verdict to its rule, and faults have questions overtake votes.
+Those faults then replaced the oracle so often that the gaps hid the guards' bugs. Half of the seeds now leave the log whole.
+
+| Bug | The rule that it undoes | Seeds until the simulation caught it | First other test that caught it |
+|---|---|---|---|
+| `lock-without-guard` | A two-phase lock is taken only under a guard (`LockNeedsGuard`) | 30 (a guard is false) | `TestAFirstLockWaitsForABriefGuardAndSteadyOnesForNone` |
+| `guard-of-passed-range` | A new leader assumes that its range was resolved up to the highest fence (`NewLeaderAssumesFence`) | not in 150 | `TestANewLeaderTakesNoLockUnderAGuardThatItsPredecessorMayHavePassed` |
+| `merge-keeps-guards` | A range's guards do not count once it has absorbed another (`MergeLosesGuards`) | 25 (a guard is false) | `TestASplitKeepsAGuardAndAMergeLosesEvenOneThatIsOnItsWay` |
+| `outrun-guard-unsaid` | A watermark says when a range with two-phase locks is past its guards (`OutrunGuardBlinds`) | 5 (a guard is false) | `TestALockThatOutrunsItsGuardsHoldsNothingBackAndTheWatermarkSaysSo` |
+| `renewal-before-push` | A later guard counts once the locks cannot commit at or below its stamp (`RenewalAwaitsPush`) | 78 (a guard is false) | `TestALockThatOutrunsItsGuardsHoldsNothingBackAndTheWatermarkSaysSo` |
+| `gap-never-ends` | A gap serves as a guard only until a second past its end (`GuardsNeverStop`) | 1 (a guard is false) | `TestAFirstLockWaitsForABriefGuardAndSteadyOnesForNone` |
+| `outrun-guard-unsent` | Each stream is told when a range has outrun its guards (`OutrunGuardBlinds`) | 1 (a guard is false) | none |
+| `start-does-not-blind` | Capture is blind past the timestamp from which it starts (`StartBlinds`) | not in 150 | `TestEachMoveThatNoGuardCoversIsUnvouched` |
+| `progress-does-not-blind` | Capture is blind past a slice of a catch-up (`ProgressBlinds`) | not in 150 | `TestEachMoveThatNoGuardCoversIsUnvouched` |
+| `outrun-guard-unheard` | Capture is blind past a range that has outrun its guards (`OutrunGuardBlinds`) | 1 (a guard is false) | `TestEachMoveThatNoGuardCoversIsUnvouched` |
+| `gap-does-not-blind` | Capture is blind past a gap in the log (`GapBlinds`) | 6 (a join is false) | `TestRandomJoinIsCompleteAndAsFarAsTheReference` |
+| `join-ignores-guards` | A guard keeps the join to its keys' frontier | 1 (a join is false) | `TestRandomDifferencesAreAllNoticed` |
+| `lead-unbounded` | The checkpoint leads the frontier by five seconds at most (`LeadIsBounded`) | 125 (a lead is false) | `TestRandomJoinIsCompleteAndAsFarAsTheReference` |
+| `stamp-before-sync` | Nobody hears of a stamp before it is durable (`StampAwaitsSync`) | 1 (a stamp is not on disk) | `TestNobodyHearsOfALoggedStampOrALaterFenceBeforeItsBatchIsDurable` |
+| `question-does-not-bar` | An oracle that has been asked about a transaction takes no stamp for it (`QuestionBars`) | 1 (a verdict is false) | `TestATransactionThatHasBeenAskedAboutIsNeverStamped` |
+| `epoch-stamps-older-start` | An epoch stamps no logged transaction that began before it (`EpochStampsOwnStarts`) | 8 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
+| `question-before-start` | An oracle answers only of a start that it has reached (`QuestionAwaitsStart`) | 11 (a verdict is false) | `TestATransactionThatHasBeenAskedAboutIsNeverStamped` |
+| `unlogged-stamp-in-batch` | A vote that is not logged is dropped while batches are complete (`UnloggedVoteNeedsGap`) | 16 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
+| `mixed-votes-stamped` | A transaction whose parts differ in being logged is dropped (`MixedVotesAreDropped`) | 100 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
+| `sealed-part-skips-log` | A logged part that is sealed asks the log (`SealedPartAsksLog`) | 1 (a stamp is false) | `TestASealedLoggedPartWaitsForTheLogAndThenNeedsNoOtherAnchor` |
+| `unwilling-ignores-willing` | A part does not roll back while another is willing (`UnwillingAwaitsWilling`) | not in 150 | `TestAnUnwillingPartDoesNotRollBackWhileAnotherIsWilling` |
+| `unsure-verdict-decides` | The log alone does not decide a transaction of an earlier timeline (`EarlierVerdictIsUnsure`) | not in 150 | `TestPartsEndAlikeWhenTheLogIsUnsure` |
+| `unsure-stamp-ignored` | An unsure stamp stands if every anchor is still locked (`UnsureStampIsHonoured`) | 14 (a stamp is false) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
+| `anchor-without-verdict-refuses` | A logged anchor that has no verdict says to ask again (`AnchorWithoutVerdictDefers`) | 74 (a stamp is false) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
