@@ -21,6 +21,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [hot-keys](hot-keys.md): latches, waiting for locks, and pacing the losers.
 - [admission](admission.md): a bound on each turn, and four designs for what an overloaded store refuses.
 - [the-writers-window](the-writers-window.md): calls beyond what ends in good time wait unsent in the writer.
+- [the-plain-commit-call](the-plain-commit-call.md): one call without gRPC for all our writers, and what it saves.
 - [shedding](shedding.md): the oracle marks what an overloaded cluster refuses, and a collapse that was our generator's.
 - [failover](failover.md): where a lost rack's second went, and why its return was worse.
 - [sick-stores](sick-stores.md): the first design for a store that is slow or stutters, which stepped aside by itself.

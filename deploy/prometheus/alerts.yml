@@ -287,6 +287,14 @@ groups:
           summary: "Store {{ $labels.instance }} refuses {{ $value | humanize }} requests a second; `rangefeed status` says why."
           runbook: docs/runbook.md#rangefeedstoreoverloaded
 
+      - alert: RangefeedClusterOverloaded
+        expr: min(min_over_time(rangefeed_control_admitted_timestamps_per_second[1m])) < +Inf
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is overloaded, and lets only {{ $value | humanize }} timestamps a second begin transactions."
+          runbook: docs/runbook.md#rangefeedclusteroverloaded
+
       - alert: RangefeedStoreAtLockLimit
         expr: rate(rangefeed_store_refusals_total{reason="too_many_locks"}[2m]) > 0
         for: 3m

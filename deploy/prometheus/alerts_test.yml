@@ -254,6 +254,20 @@ tests:
           - {labels: '{alertname="RangefeedCertificateExpiring"}', value: 1}
           - {labels: '{alertname="RangefeedClientsRefused"}', value: 1}
 
+  - name: an oracle that keeps shedding alerts, although no store sees what it sheds
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_control_admitted_timestamps_per_second{instance="c1"}', values: +Inf +Inf 5000 +Inf +Inf +Inf +Inf +Inf +Inf 5000+0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="RangefeedClusterOverloaded"}', value: 1}
+
   - name: lasting refusals and conflicts alert, and a burst does not
     interval: 1m
     input_series:

@@ -17,6 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/sequence"
 )
 
 const (
@@ -203,7 +204,11 @@ func (st *stage) layOut(sc Scenario) result.Plan {
 		}
 		st.consumers = append(st.consumers, c)
 	}
-	return result.Plan{Seconds: at, Traffic: st.cfg.Traffic, Generators: max(st.cfg.Generators, (st.cfg.Rate+ratePerGenerator-1)/ratePerGenerator, min(st.cfg.Local.Stores/storesPerGenerator, st.cfg.Rate/unbatchedRatePerGenerator)), MaxSamples: localSamples}
+	each := ratePerGenerator
+	if st.cfg.Commit == sequence.TwoPhase && !st.cfg.Stock { // Those commits go through TiKV's client, which carries far fewer.
+		each /= 10
+	}
+	return result.Plan{Seconds: at, Traffic: st.cfg.Traffic, Generators: max(st.cfg.Generators, (st.cfg.Rate+each-1)/each, min(st.cfg.Local.Stores/storesPerGenerator, st.cfg.Rate/unbatchedRatePerGenerator)), MaxSamples: localSamples}
 }
 
 func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err error) {
