@@ -18,3 +18,5 @@ The first ten seconds had about 1,200 commits a second. The last twenty had 0 an
 **Cost.** None.
 
 **Test.** `TestABusyProcessFinishesSomeCallsThoughItsQueueOutlastsTheirDeadlines`, which is expected to fail.
+
+**Since then** a `kv.DB` has [a window](../the-writers-window.md) in place of the gate, which sees deadlines. The bug remains only for the client of `kv.Open`.
