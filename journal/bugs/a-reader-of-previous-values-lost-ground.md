@@ -15,3 +15,5 @@ It kept up on six cores, and with smaller transactions. With small capture budge
 
 **Test.** `TestAReaderOfPreviousValuesKeepsUpWhileTheStoresAnswerSlowly` is marked. Its stores take two commits' time for each look-up, and the reader gets half of the changes.
 That shows the limit, and not that it was what the tester met. Real cores cannot be saturated just so far in a test.
+
+**Since then.** Up to four feeds that are far behind ask for their next batch's values while they send the last. The test's reader now gets 7 to 10 of its 16 changes in 240 runs, and needs 12, so this stays open.

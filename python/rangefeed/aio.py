@@ -58,7 +58,7 @@ class Client(BaseClient["Feed", "Worker"]):
         prefix: Key | Sequence[Key] | None = None,
         start: Key | None = None,
         end: Key | None = None,
-        partition: tuple[int, int] | None = None,
+        partition: tuple[int, int] | str | None = None,
     ) -> Sum:
         """Has the stores count the changes above `from_ts` and at or below `until`, from their own data."""
         return await _call(self._nodes, calls.audit(from_ts, until, calls.keys(prefix, start, end, partition) | self._accept_loss))

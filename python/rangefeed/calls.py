@@ -90,7 +90,7 @@ def delete_consumer(name: str, deletions: int = 0) -> Call[None]:
     return Call("DELETE", path, lambda _: None, once=True, recount=lambda n: delete_consumer(name, n), existed=deletions > 0)
 
 
-def keys(prefix: Key | Sequence[Key] | None, start: Key | None, end: Key | None, partition: tuple[int, int] | None) -> Query:
+def keys(prefix: Key | Sequence[Key] | None, start: Key | None, end: Key | None, partition: tuple[int, int] | str | None) -> Query:
     """Returns the parameters that select keys."""
     query: Query = {name + "_base64": encode(key) for name, key in (("start", start), ("end", end)) if key is not None}
     if prefix is not None:
@@ -98,7 +98,7 @@ def keys(prefix: Key | Sequence[Key] | None, start: Key | None, end: Key | None,
         if not query["prefix_base64"]:
             raise ValueError("the list of prefixes is empty; leave prefix out to read every key")
     if partition is not None:
-        query["partition"] = "%d/%d" % partition
+        query["partition"] = partition if isinstance(partition, str) else "%d/%d" % partition
     return query
 
 

@@ -170,6 +170,10 @@ class FeedTest(unittest.TestCase):
             with self.assertRaises(BrokenFeed):
                 list(self.serve([broken, END]).read())
 
+    def test_a_partition_may_be_spelt_as_in_the_api(self) -> None:
+        client = self.serve([END], [END])
+        self.assertEqual([list(client.read(partition=p)) or self.queries[-1]["partition"] for p in ((0, 16), "0/16")], ["0/16"] * 2)
+
     def test_key_order_drops_repeats_in_any_order(self) -> None:
         client = self.serve([C, A, checkpoint(12, A)], [B, C, checkpoint(14, B, C), END])
         self.assertEqual(list(client.read(order="key").changes()), [C, A, B])
