@@ -119,7 +119,12 @@ func TestADamagedCopyIsReplacedAndThenCounts(t *testing.T) {
 			r.Fatal(err)
 		}
 		b.start()
-		r.settle()
+		if b.keeper.Whole() {
+			r.Error("a node counts before the oracle has reached it")
+		}
+		if r.settle(); !b.keeper.Whole() {
+			r.Error("a node that has caught up does not count")
+		}
 		a.crash()
 		c.heal()
 		c.claim().expect(d, d.sure())
