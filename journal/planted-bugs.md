@@ -5,7 +5,7 @@ A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 266 was caught:** those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 281 was caught:** those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
 - The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
@@ -350,3 +350,25 @@ Those faults then replaced the oracle so often that the gaps hid the guards' bug
 | `unsure-verdict-decides` | The log alone does not decide a transaction of an earlier timeline (`EarlierVerdictIsUnsure`) | not in 150 | `TestPartsEndAlikeWhenTheLogIsUnsure` |
 | `unsure-stamp-ignored` | An unsure stamp stands if every anchor is still locked (`UnsureStampIsHonoured`) | 14 (a stamp is false) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
 | `anchor-without-verdict-refuses` | A logged anchor that has no verdict says to ask again (`AnchorWithoutVerdictDefers`) | 74 (a stamp is false) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
+
+## The join
+
+These were run against the tests of the join only, and not against the simulation.
+
+| Bug | The rule that it undoes | First test that caught it |
+|---|---|---|
+| `join-trusts-incomplete` | A batch that is not complete makes the join blind | `TestRandomJoinIsCompleteAndAsFarAsTheReference` |
+| `join-trusts-unvouched` | A frontier that a start or a slice of a catch-up has set makes the join blind | `TestRandomJoinIsCompleteAndAsFarAsTheReference` |
+| `join-passes-missing-part` | The join stops below a stamp that lacks a part | `TestRandomJoinIsCompleteAndAsFarAsTheReference` |
+| `join-delivers-beyond-checkpoint` | Joined changes are delivered only up to the checkpoint that comes with them | `TestRandomJoinIsCompleteAndAsFarAsTheReference` |
+| `join-builds-on-shadow` | What was joined in shadow has not been delivered, so the frontier must pass it first | `TestRandomJoinIsCompleteAndAsFarAsTheReference` |
+| `join-sheds-silently` | The join waits for the frontier to pass the changes that it gives up | `TestRandomJoinStaysCompleteWithinLittleMemory` |
+| `join-forgets-arrival` | The join does not pass a store's change that it had no room to note | `TestRandomJoinStaysCompleteWithinLittleMemory` |
+| `join-keeps-all-parts` | Parts without a decision fit the memory | `TestRandomJoinStaysCompleteWithinLittleMemory` |
+| `join-misses-silently` | A store's change that the join has passed without it is a difference | `TestRandomDifferencesAreAllNoticed` |
+| `join-invents-silently` | A joined change that no store sends is a difference | `TestRandomDifferencesAreAllNoticed` |
+| `join-ends-guard-early` | A guard lasts until its span is resolved to its end | `TestRandomDifferencesAreAllNoticed` |
+| `join-mixes-incarnations` | A part is found by its store, its incarnation and its serial | `TestRandomJoinIsCompleteAndAsFarAsTheReference` |
+| `join-takes-lost-frame` | A part in a frame that was lost is missing | `TestRandomJoinStaysCompleteWithinLittleMemory` |
+| `join-mixes-timelines` | The join reads only its own timeline's batches | `TestTheJoinDeliversTheStampedPartBeforeItsStoreDoes` |
+| `join-resolves-before-arrivals` | The join hears of a span's changes before it hears how far that is resolved | `TestTheJoinHearsOfASpansChangesBeforeItHearsHowFarThatIsResolved` |
