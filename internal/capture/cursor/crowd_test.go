@@ -75,3 +75,15 @@ func TestStalledReadersDelayNobodysCheckpoints(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdOfNarrowReadersThatHasJustComeDoesNotSlowTheSeals(t *testing.T) {
+	w := newWorld(t, 1<<20)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for i := range tenants {
+		_, _ = w.read(Request{From: w.now, Keys: prefixes(tenant(i))}).Next(ended)
+	}
+	if rest := w.shard.Crowd().Rest(); rest != 0 {
+		t.Errorf("seals rest for %s", rest)
+	}
+}

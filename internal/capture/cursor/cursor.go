@@ -56,8 +56,10 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		if following {
 			sealed = c.sieve.inbox.wake
 		} else {
-			c.member.Ask()
 			sealed = c.shard.Sealed()
+		}
+		if !c.filtered || c.early != nil || c.sieve.broad || c.sieve.held { // Any other follows the router, or is on its way there.
+			c.member.Ask()
 		}
 		if c.early != nil {
 			arrived = c.shard.Arrived()
