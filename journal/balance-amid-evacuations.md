@@ -12,7 +12,7 @@ We first suspected [the moves for load](load-moves-replicas.md), but that binary
 
 ## Options
 
-`TestBalanceDoesNotChaseStoresThatKeepTurningSlow` has 96 stores and 10,000 ranges for 15 minutes. A fifth of the stores turn saturated about every two minutes.
+`TestBalanceDoesNotChaseStoresThatKeepTurningSlow` has 96 stores and 10,000 ranges for 15 minutes. A fifth of the stores turn saturated about every two minutes. These rows are with the first, larger budget for evacuations.
 
 | | Leaders evacuated | Moved for balance | In all | Most on one store (mean 104) |
 |---|---|---|---|---|

@@ -23,10 +23,14 @@ Each store has two heats: the requests that it *leads*, and those that it *carri
 
 | Load | Stores | Within twice the mean after | At rest after | Moves | Leads passed | Splits |
 |---|---|---|---|---|---|---|
-| One range turns to 8,000 requests/s, the rest idle | 12 | 68 s | 101 s | 14 | 14 | 12 |
-| One range turns to 30,000, over 1,250 on each store | 48 | 100 s | 119 s | 48 | 73 | 29 |
+| One range turns to 8,000 requests/s, the rest idle | 12 | 58 s | 71 s | 13 | 14 | 10 |
+| One range turns to 30,000, over 1,250 on each store | 48 | 75 s | 95 s | 51 | 86 | 30 |
 | All ranges of one copyset turn to 400 each | 48 | 55 s | 96 s | 144 | 122 | 0 |
-| Every range by Zipf's law, 60,000 in all | 48 | 58 s | 441 s | 169 | 300 | 15 |
+| Every range by Zipf's law, 60,000 in all | 48 | 63 s | 141 s | 150 | 213 | 15 |
+| One range of 150,000 turns to 100,000 (`-full-size`) | 396 | 114 s | 142 s | 274 | 183 | 132 |
+
+At first every split by load waited ten seconds. The rows then took 68, 100, 55, 58 and 147 s, so the last missed the two minutes. A range with twice `--max-range-rate` now waits five.
+The model lets a store serve any rate. A real one saturates, and then shows less load than it is offered.
 
 On real processes (12 stores, 1,000 commits a second, `--max-range-rate 500`), the table was on 9 stores after 80 s, where it had been on 3.
 
@@ -35,7 +39,7 @@ On real processes (12 stores, 1,000 commits a second, `--max-range-rate 500`), t
 - **A floor.** A store under a quarter of `--max-range-rate` is never hot, however idle the others are. Without it, every small cluster with one busy table would be cut into dozens of ranges, and more commits would span several. So "twice the mean" holds only above 625 requests a second. Three stores keep the old floor, since each has every range anyway.
 - **Moving one half after each split by load** was the first sketch. It needs no measure of heat, but it does nothing for ranges that turn hot without a split, as in the third row, and it copies data even when the store is not busy. It was not built.
 - **Reads count as carried,** though followers do nothing for them. A table that is only read is thus spread by moves where leads would partly do.
-- **Each doubling takes about 15 s:** ten to believe that a range is hot, and five for the halves to be measured. A table that needs over 200 ranges at once takes longer than two minutes. Splitting in four would halve that, but the store's 64 samples are too few to choose three keys.
+- **Each doubling takes 5 to 15 s,** to believe that a range is hot and to measure the halves. A table that needs over about 150 ranges at once takes longer than two minutes. Splitting in four would halve that, but the store's 64 samples are too few to choose three keys.
 
 ## A range that cannot be split
 

@@ -21,6 +21,7 @@ Zones count only once **every** active store has one. The alternatives:
 "Every store" has the weakness that one new store without the flag would switch zones off. So control refuses such a store, and a store that restarts without the flag keeps its zone.
 
 The label is in use at cluster version 3 too. Otherwise a store that got `--zone` in its restart for the upgrade would need a second restart.
+That was not enough: the Helm chart upgrades the stores first, and the old control ignores their label. So stores also repeat their zone in their reports, and control records one that it lacks.
 
 Relabelling keeps two stores of each misplaced copyset and adds a third. For 96 stores and 9,000 ranges in the planner's simulation, that took 7,846 moves.
 
@@ -58,6 +59,29 @@ The planner held the directory's lock for reading. The next report then waited f
 | **A mirror that takes only the changes** | The lock is held only to copy the ranges that have changed. It costs a second set of the directory's structures on the oracle |
 
 A pass still delays the planner's own orders. When no store had room or budget, it searched in vain for each of 67,000 ranges. It now gives up after 8 vain searches for each lost store.
+
+`BenchmarkAPass`, with 396 stores and 150,000 ranges. Both columns are wall time on a crowded machine, so only the large ratios mean anything:
+
+| | With unbounded searches | Now |
+|---|---|---|
+| All is well | 80 ms | 15 ms |
+| Two racks are repaired | 150 ms | 9 ms |
+| A zone is awaited | 127 ms | 12 ms |
+| It is repaired in two zones | 2,948 ms | 17 ms |
+| No disk has room for that | 3,747 ms | 46 ms |
+
+### What is left: a zone that returns after a long time
+
+Control no longer moves a returning zone's replicas. But a leader keeps only 192 MiB of log for all its followers, which is about a minute at the reference load. After that, every replica that has missed a write gets a whole snapshot: 90 TB for a zone, where four hours of changes are about 1.4 TB.
+`status` counts those replicas, and does not count on their stores meanwhile.
+
+| Option | Verdict |
+|---|---|
+| Keep the log on disk for as long as the zone is awaited | About 10 GB a store in four hours, and no new rule of safety. But the shared log is read only at a start, so it needs an index by range, and a follower would replay every lock and split |
+| Send the versions above the follower's resolved timestamp, and all locks | The least to send. It is wrong if garbage collection has since removed a deletion, after an import with old timestamps, and for markers that are not versions. It needs the simulation first |
+| The same, but staged beside the old replica and checked against the leader's digest | Safe by construction, and it saves the traffic between zones. Both sides still read the whole range, so it saves little time |
+
+None is built. The second, with the third's digest as a check in tests, looks best.
 
 ## Faults
 

@@ -283,10 +283,14 @@ func (p *Planner) split(r *directory.Range) *Task {
 	if busy && p.hot[r.Id].Before(r.Changed) {
 		p.hot[r.Id] = p.now
 	}
+	patience := 2 * p.cfg.SettleTime
+	if r.Rate/2 >= p.cfg.MaxRangeRate { // Its halves will be too busy as well, and each round of splits waits anew.
+		patience = p.cfg.SettleTime
+	}
 	switch {
 	case r.Bytes > p.cfg.MaxRangeBytes && p.idle(r):
 		return NewTask(SplitBySize, Goal{}, r)
-	case busy && p.now.Sub(p.hot[r.Id]) >= 2*p.cfg.SettleTime && p.idle(r):
+	case busy && p.now.Sub(p.hot[r.Id]) >= patience && p.idle(r):
 		return NewTask(SplitByLoad, Goal{}, r)
 	}
 	return nil
