@@ -34,7 +34,7 @@ Every link of the chain is cut, since any one of them could be the trigger anoth
 
 | Link | Change | What it gains by itself |
 |---|---|---|
-| 1 | A store has about three messages of votes unanswered, so a slow oracle gets fewer and fuller ones. If even its quickest answers stay over two seconds, it sheds | The votes that wait stay bounded in the test of a slow oracle |
+| 1 | A store has about three messages of votes unanswered, so a slow oracle gets fewer and fuller ones. If even its quickest answers stay over two seconds, it sheds | See [the oracle alone](#the-oracle-alone) |
 | 1 | Control reads its records from memory. Any read of etcd waits while its database is synced | The oracle no longer stands still for up to ten syncs a second |
 | 1, 4 | Control lets 2 MiB of garbage gather for each store | Collection, assists and scavenging were 29% of a calm oracle. The cost is 800 MiB with 400 stores |
 | 2 | While a control node is away, the oracle keeps its office through stalls of up to 3 s. No successor could be chosen without it anyway | Such a stall leaves nothing in doubt. A change left 157,000 parts, and made 1.8 million pushes |
@@ -50,6 +50,18 @@ Repair was not in the chain. It now yields all the same: snapshots slow down whi
 
 **Telling a stall from a death.** Only time can. But a peer that returns soon after its leaders were deposed shows that the alarm was false. A store may have three false alarms, and one more every 5 s. Beyond that it waits a full second before any election.
 The cost is that a real death amid many stalls is noticed after a second, and not after 200 to 500 ms.
+
+## The oracle alone
+
+`BenchmarkSequencedCommits` offers the oracle votes from 400 **simulated** stores for ten seconds. These are three runs on a quiet machine of 32 cores, with the log of decisions off. The rate includes the wait for the last stamp.
+
+| Offered, and control's cores | Stamped a second | The oracle's cores | Stamp p50 / p99, ms |
+|---|---|---|---|
+| 250,000, on any | 249,000 | 4.0 to 4.5 | 33 to 35 / 66 to 71 |
+| 250,000, with all three nodes on one core | 243,000 to 248,000 | 0.65 to 0.69 | 155 to 199 / 377 to 672 |
+| 1,000,000, on any | 991,000 to 995,000 | 5.8 to 5.9 | 43 to 46 / 101 to 108 |
+
+So the votes cost little, and the oracle takes whatever cores it finds to handle messages one by one. Giving it fewer threads, as [a calm store has](thrifty-stores.md), is the next thing to try for its CPU.
 
 ## The third run, and a cure that went too far
 
@@ -81,4 +93,4 @@ That is fixed. We do not know that it was the cause.
 
 - The oracle sheds by the delays that stores report, even if load is not their cause. Under injected stalls on 48 stores, its limit stayed at the floor.
 - An oracle behind a slow link of its own stays in office, and [feeds then nearly stop](bugs/feeds-crawl-while-control-answers-slowly.md).
-- The oracle's CPU has hardly fallen. It took 2.6 to 3.0 cores before, and about 2.7 in the third run. Collection fell from 29% of it to 12%, but the rest is spread thinly over some 90,000 messages a second. To halve it, those must be fewer.
+- The oracle's CPU has hardly fallen. It took 2.6 to 3.0 cores before, and about 2.7 in the third run. Collection fell from 29% of it to 12%, but the rest is spread thinly over some 90,000 messages a second.
