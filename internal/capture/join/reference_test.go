@@ -11,6 +11,7 @@ import (
 // A reference says where the join's position must be. It works that out anew at each step.
 type reference struct {
 	batches []sequence.Batch
+	stamped []hole
 	// parts has what the log's head or the frontier was when each came.
 	parts              map[sequence.Serial]timestamp.TS
 	head, frontier     timestamp.TS
@@ -36,6 +37,11 @@ func (ref *reference) takeBatch(b sequence.Batch) {
 	if !b.Complete {
 		ref.blindTo = max(ref.blindTo, b.Fence.Add(sequence.MaxGuardLife))
 	}
+	for commit, serials := range b.Stamps() {
+		for _, serial := range serials {
+			ref.stamped = append(ref.stamped, hole{commit, serial})
+		}
+	}
 	ref.batches, ref.head = append(ref.batches, b), b.Fence
 }
 
@@ -53,7 +59,7 @@ func (ref *reference) advance(f Frontier, shadow bool) timestamp.TS {
 		ref.blindTo = max(ref.blindTo, ref.shadowed)
 	}
 	ref.batches = slices.DeleteFunc(ref.batches, func(b sequence.Batch) bool {
-		return b.Empty() || b.Fence.Add(sequence.MaxGuardLife) <= ref.frontier
+		return len(b.Guards) == 0 || b.Fence.Add(sequence.MaxGuardLife) <= ref.frontier
 	})
 	limit := min(ref.head, ref.frontier.Add(MaxLead))
 	for _, b := range ref.batches {
@@ -62,16 +68,13 @@ func (ref *reference) advance(f Frontier, shadow bool) timestamp.TS {
 				limit = min(limit, max(b.Fence, resolved))
 			}
 		}
-		for commit, serials := range b.Stamps() {
-			for _, serial := range serials {
-				switch heardAt, heard := ref.parts[serial]; {
-				case commit <= ref.frontier:
-				case !heard:
-					limit = min(limit, commit-1)
-				case heardAt.Add(partLife) < max(ref.head, ref.frontier):
-					ref.expired = true
-				}
-			}
+	}
+	ref.stamped = slices.DeleteFunc(ref.stamped, func(h hole) bool { return h.commit <= ref.frontier })
+	for _, h := range ref.stamped {
+		if heardAt, heard := ref.parts[h.part]; !heard {
+			limit = min(limit, h.commit-1)
+		} else if heardAt.Add(partLife) < max(ref.head, ref.frontier) {
+			ref.expired = true
 		}
 	}
 	if ref.frontier >= max(ref.blindTo, f.Unvouched().Add(sequence.MaxGuardLife)) && limit > max(ref.position, ref.frontier) {
