@@ -84,9 +84,10 @@ The table is from before that change.
 |---|---|---|---|
 | `decisions.go`, `restore.go` | The existing model of a transaction, with the log, bars, both modes, a deposed oracle, trimming, demotion, and disks that are set back | 21 | Up to 410,000 a world |
 | `copies.go` | One epoch's log on three disks, its successors, and old disks | 6 | 160,000 |
-| `guards.go` | One two-phase lock, its guards and gaps, elections, merges, an upgrade, and the join | 13 | Up to 250,000 a world |
+| `guards.go` | One two-phase lock, its guards and gaps, elections, merges, an upgrade, and the join | 13 | Up to 300,000 a world |
 
 The model of guards first had two locks and a stream that broke, and needed over 4 million states. One lock is enough, since another can only hold the range back.
+With `-large`, 14 more worlds of up to 17 million states hold too. One with every fault of the guards at once outgrew 8 GB, and was cut in two.
 
 These rules were in neither the design nor its review. I found them on paper while writing the model, before the log was built, and the search then confirmed each.
 
@@ -106,3 +107,23 @@ with a part in doubt and a deposed leader alive throughout. On paper that can te
 `TestSeedsWithALog` runs the real sequencer, verdicts, guards and join over a modelled log. The log is switched at random, is slow, loses unsynced batches in a failover, and on one seed in four is lost altogether.
 On half of the seeds, stores and capture nodes stall as shared machines do. Beside the usual checks, the audit holds each watermark to the rule of guards, since the join's other waits would hide most breaches.
 [The planted bugs](planted-bugs.md#the-log-of-decisions) show what it catches.
+
+The first 1,500 seeds pass. They found the wait of a new leader that is described above, and nothing in the log or the join.
+
+## Real processes
+
+The clients of `rangefeed verify` took two-phase locks all the time. With the log on, that makes stores keep guards of all keys, and a clean run would have said little about the join.
+So with `--decision-log` they now have lulls, and the summary counts the seconds in which a capture node's join led.
+
+All these runs were on a crowded machine and without the trial, so they say nothing of timing.
+
+| Mode | Faults | Seconds | Of those, times two capture nodes, the join led in | Result |
+|---|---|---|---|---|
+| On | Kills, pauses, a cut-off oracle, old and wiped disks of all roles | 60 | 35 | Clean |
+| Switching, two shards | Most kinds, with power cuts, clock skew and three set-backs | 100 | 17 | Clean |
+| On, three stores | Old, wiped and corrupt disks, and 13 cuts of control | 120 | 103 | Clean |
+| On | Kills and power cuts, with a backup and its restore | 60 | 16 | Clean |
+| Shadow, one control node, two shards, a bulk load | Full and slow disks, power cuts, clock skew | 90 | 16 | Clean |
+| On, after an upgrade from the release before | Pauses, a cut-off oracle | 170 | 27 | Clean |
+| The same, with kills | Kills, pauses, a cut-off oracle | 100 | 0, since the upgrade took the whole run | Clean |
+| The same, with old and wiped disks too | | 200 | 0 | The upgrade never ended. One capture node kept a permit, and the other waited for it. The log was not yet on |

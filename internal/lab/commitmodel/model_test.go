@@ -70,7 +70,8 @@ var largeWorlds = map[string]World{
 	"three parts set back":   {Log: LogOn, Parts: 3, Timestamps: 1, Faults: Faults{ColdStarts: 2}},
 	"everything set back":    {Log: LogOn, Parts: 2, Timestamps: 1, Faults: Faults{ColdStarts: 1, StoresSetBack: true, Elections: 1}},
 	"copies":                 {Batches: 3, Faults: Faults{OldDisks: 3, Successors: 3}},
-	"guards":                 {Log: LogOn, Guarded: true, Timestamps: 5, Slices: true, Brief: true, Faults: Faults{Elections: 1, Merges: 1, Gaps: 1}},
+	"guards":                 {Log: LogOn, Guarded: true, Timestamps: 5, Slices: true, Faults: Faults{Elections: 1, Merges: 1}},
+	"guards and gaps":        {Log: LogOn, Guarded: true, Timestamps: 5, Faults: Faults{Elections: 1, Gaps: 1}},
 	"guards from an upgrade": {Guarded: true, Timestamps: 5, Upgrade: true, LateCapture: true, Faults: Faults{Gaps: 1}},
 }
 
