@@ -55,6 +55,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [placement](placement.md): copysets, and scattering 150,000 ranges.
 - [zones](zones.md): when zones count, when one is down, how far repair may fill a disk, and a planner that holds no lock.
 - [load-moves-replicas](load-moves-replicas.md): two heats for each store, and a rule that comes to rest.
+- [seeing-the-lag](seeing-the-lag.md): a histogram of each change, and three times by which a store stands out.
 - [balance-amid-evacuations](balance-amid-evacuations.md): a wider margin, and a wait before a store that relapses is refilled.
 - [control-disks](control-disks.md): who may vote after a restart with an empty or old disk.
 - [collapses](collapses.md): how an oracle that was short of cores brought 400 stores down, and what cuts each link of that chain.

@@ -87,3 +87,17 @@ None is built. The second, with the third's digest as a check in tests, looks be
 
 `verify` and `bench` take a zone in six ways, and so does the simulation: killed, frozen, slow, cut off, unheard and deaf. The first run of `verify`, on a crowded machine with seven stores, kept every promise.
 The checkpoint passed the fault after 1.1 to 2.5 s, except for the slow zone, which took 10.6 s.
+
+### A zone of 16 of 48 stores, with the oracle
+
+One machine with 32 cores ran everything. Offered 35,000 commits a second, it carried 26,913, and offered 50,000 only 11,204. We took the first as the peak, and ran at 70% of it, which is 18,839. Every history was clean.
+
+| | Checkpoint's greatest age, ms | p99 commit in the first 5 s, ms | Writes resumed after, ms | Committed a second from 5 s on | p99 lag from 5 s on, ms | p99 lag while it returns, ms |
+|---|---|---|---|---|---|---|
+| Killed | 782 | 433 | 837 | 18,783 of 18,776 | 55 | 575 |
+| Killed | 486 | 603 | 826 | 18,815 of 18,804 | 41 | 213 |
+| Frozen | 1,076 | 3,709 | 4,214 | 18,964 of 18,853 | 48 | 688 |
+| Frozen | 1,073 | 3,728 | 4,446 | 18,801 of 18,790 | 43 | 232 |
+
+The p99 lag before the faults was 89 to 144 ms. It is lower during the outage only because the lost nodes leave their cores to the others, which real zones would not.
+**A frozen zone misses the goal of 2 s for commits.** The checkpoint shows that the new leaders were there after a second, so the rest is in the writers. We have not found where.
