@@ -27,7 +27,7 @@ type fact func(s *site) (check func(next *site, lossless bool))
 // factsByRecord has a row for each of control's records. Those without a fact describe only the cluster's own nodes.
 var factsByRecord = map[string][]fact{
 	"sinks": {aDiscard, aLogsLength}, "sink-records": {anOrder, aReceipt, aPause}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
-	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil,
+	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil, "placement-orders": nil,
 }
 
 func TestEachRecordOfControlHasItsFacts(t *testing.T) {
