@@ -77,6 +77,8 @@ The oracle then shed once its answers stayed over 300 ms. It stamped about 200,0
 
 `TestAShortDelayAmidBurstsCutsLittleAndNotForLong` shows the last two. The old limiter fell to 1,000 there, and was still at the floor three seconds later.
 
+[A fourth run](where-the-time-goes.md) had these changes, a mended writer, and no log of decisions. It carried 179,000 a second through the starved oracle and the lost rack, with a lag p99 of 3.4 s, and 368,000 of one and a half times the load. It cannot say which change gained what.
+
 ## What failed
 
 - **Taking turns at control before a look-up is decoded.** A sender that stalls in the middle of its request would hold the turn. Pacing in the stores needs no such queue.

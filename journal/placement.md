@@ -61,7 +61,7 @@ So we guessed next that the time follows from the moves under way, of which ther
 | Always one move for each store | Not taken. A move makes its six stores peers, and a crowded machine may then finish none |
 | One for each store, while moves usually take under 750 ms | [Built](placement-crowd.patch), and taken out again. Its one run on 400 stores took 176 s |
 
-The machines differ from run to run, so the patch may have done no harm. But nothing shows a gain.
+Without it again, the next run took 102 to 124 s. The machines differ from run to run, so the patch may have done no harm. But nothing shows a gain.
 
 **What to try next.** Those ranges are made by 15 requests of 10,000 keys, one after another. Each begins with one range, goes through three levels, and ends with its slowest move on the worst machine.
 We suspect that these beginnings and ends take most of the time, but have not measured it. Fewer and larger requests would show that. Requests cannot simply overlap, since each plans without the others' moves.
