@@ -121,8 +121,23 @@ A serial is now written as its distance from the same store's last in the batch,
 | The other two control nodes serve capture | The oracle sends 16 MB/s, however many capture nodes there are | A stall of either then reaches the checkpoint, unless capture can change its source without a gap |
 | The stores send a part's tag with the part, and only to the shards that it touches | Halves the stream in mode `on` | It changes the join's busiest path |
 
+## A fence with each batch, which is not in the code
+
+Among more than 32 stores, a store learns that it may pass its stamps only from the next beat. [This patch](the-log-of-decisions-fence.patch) sends the batch's fence with every store's answers, after the log's sync, and in no further message.
+An earlier trial of a similar change, together with another, took the lag of 27 stores from 24 to 11 ms at the median. I could time mine only on eight crowded cores, with the log off, 36 stores and 2,000 commits a second, twice each in turn.
+
+| | Without | With |
+|---|---|---|
+| Lag, p50 and p99 | 117 and 307 ms; 48 and 110 | 65 and 200 ms; 50 and 120 |
+| Peer frames for a commit | 12.6; 23.1 | 23.4; 28.1 |
+| Capture's CPU for a commit | 63 µs; 104 | 97 µs; 116 |
+
+The machine's load swamps any gain there, and the frames and capture's CPU rose in both pairs. On 400 stores the lag is hundreds of milliseconds and not a beat's 50, and capture is short of CPU.
+So I left it out. Time it on a quiet machine with 48 stores before taking it.
+
 ## What has been tested
 
-- `rangefeed verify` was clean in shadow for one seed, and while switching for two, each with all default faults and three restores.
+- `rangefeed verify` was clean in all eight runs with the log. One was in shadow, and three switched modes under all default faults and three restores. The others had control's faults with stalls, a backup that was restored, a lone control node, and an upgrade from `c8955f36`.
+- Seventeen existing tests of rebuilds, recoveries, restores and switchovers pass with the log on. Most of them write in two phases, so they show little more than that the log does no harm.
 - The copies are tested with real keepers on disks that lose what is not synced, through 12 seeds of 12 faults.
-- Two tests on real processes freeze all stores between a stamp and its sync, see capture deliver the transaction, and then cut the power or delete control's disks.
+- Two tests on real processes freeze all stores between a stamp and its sync, see capture deliver the transaction, and then cut the power or delete control's disks. Without the capture nodes' offers, the second finds the delivered key missing.
