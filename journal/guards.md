@@ -74,7 +74,7 @@ That time is a prewrite, a timestamp and a commit. Six such clusters shared the 
 So the aim that TiKV's clients are no slower is missed in that one case, by 4 ms. I know of no safe way to overlap the guard with the lock's replication. The last row's 1 ms is not from guards, since no prewrite waited, and I did not trace it.
 
 The middle row had both costs. Each store was near the limit of eight, and went to and fro, while one guard of all keys anywhere stops the join. That is why the guard of all keys now stays until fewer than three ranges need it.
-The table is from before that change.
+The table is from before that change, whose effect I have not measured.
 
 ## The model
 
@@ -117,7 +117,7 @@ So with `--decision-log` they now have lulls, and the summary counts the seconds
 
 All these runs were on a crowded machine and without the trial, so they say nothing of timing.
 
-| Mode | Faults | Seconds | Of those, times two capture nodes, the join led in | Result |
+| Mode | Faults | Seconds | Seconds in which the join led, added over both capture nodes | Result |
 |---|---|---|---|---|
 | On | Kills, pauses, a cut-off oracle, old and wiped disks of all roles | 60 | 35 | Clean |
 | Switching, two shards | Most kinds, with power cuts, clock skew and three set-backs | 100 | 17 | Clean |
