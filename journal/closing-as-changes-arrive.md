@@ -38,6 +38,22 @@ Only the last was built.
 
 Small ledgers keep the whole close, through the same code. They need no new table and no right to create one.
 
+## Figures
+
+Each is one run of `integration/ledger_bench_test.go` on a quiet AMD EPYC of 32 virtual cores, which also carried three stores, the writers and PostgreSQL 15 on one disk. There were eight workers, seven typed columns, skewed keys and values of about 250 bytes.
+The earlier build was not run beside them. Its figures above are from another machine, with larger values.
+
+| | Result | Target |
+|---|---|---|
+| From the end of a period of 2 million changes to its close, at 97,000 changes a second, with a million rows | 8.0 s, of which 4.0 s were the sink's own lag | 10 s, at 10 million too |
+| A backlog of 2.5 million changes: applied, and with its periods closed | 110,000 and 94,000 a second | 200,000 |
+| The same, once a small chunk is sent whenever the server is idle | 154,000 and 118,000 a second | 200,000, missed |
+
+A run with 10 million changes in the period ended early, because the stores were overloaded and its writers gave up. A run of `BenchmarkStart` with 100 million rows had not filled its table in the time allowed. **So neither of those is measured.**
+
+In the first backlog, PostgreSQL spent about 55 µs on writing a change, 23 on reading it back, and 11 on its seal. A tenth of the sink's sessions were waiting to extend a table, which PostgreSQL 16 is said to do better.
+A profile of the writing backend was flat, with JSON's lexer first at 9%. Writing is the limit, so 200,000 needs more workers, or a history that is cheaper to write. We tried neither.
+
 ## The verdicts
 
 `TestLanesGiveTheVerdictsOfAWholeClose` does 39 kinds of damage to a ledger of each kind. The tests of altered and restored tables, and the storm, were also run once with every table counted as large.

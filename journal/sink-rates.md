@@ -171,3 +171,22 @@ Each run took 21 to 34 s, so the sinks often waited, which probably costs more C
 
 So JSON is 1.6 times as fast as it was. Two more runs of Iceberg's `BenchmarkChanges` gave 69,700 and 68,200. On a quiet machine with 32 cores it gave 87,600, 78,900 and 80,500.
 There `ee6a5eae` took 28 to 29 µs a change, and 61 to 88 s for the backlog. Our limit of time was too short for the present Kafka sink's two runs after Iceberg's, so it has no quiet figure.
+
+## From a commit until it is visible, and against plain loaders
+
+These are from `integration/speed_bench_test.go`, on a quiet machine of 32 virtual cores. Each latency is one run of four seconds, at 1,000 transactions of two keys a second.
+
+| `--interval` | PostgreSQL, p50 and p99 in ms | With `--history` | Kafka, with a broker that syncs each batch |
+|---|---|---|---|
+| 100 ms | 105 and 275, on an earlier and crowded machine | 106 and 266, likewise | 124 and 214 |
+| 10 ms | 19 and 29 | 19 and 29 | 77 and 120 |
+| 2 ms | 15 and 22 | 14 and 20 | Not run |
+
+PostgreSQL's default is now 10 ms, which meets the target of 25. **Kafka misses it, and keeps its 100 ms.** Its commit is a chain of about eight requests, each of which waits for the last, and most for a disk.
+One of them is a durable write in control, so a short interval would also load control for every partition of every sink. Reaching 25 ms needs a commit with fewer steps, which we have not tried.
+
+A plain table used to look each row up three times, twice for its tally. It now does so once, and the write returns the new row's share.
+A million changes then went in at 62,000 a second in both of two runs, against 87,000 and 89,000 for a bare upsert: 0.7, where the target is 0.9. The sink's time includes its start and its exit.
+That was before small chunks were sent to an idle server, and we did not measure it again. The statement takes 13 µs a change against the loader's 10, and the difference is the tally's two hashes of each value.
+
+We changed nothing in the Kafka sink's rate. On crowded cores it took 136,000 and 187,000 changes a second, start included, against 270,000 and 727,000 for the client alone. Its profile was flat: 9% in copying and 8% in escaping.
