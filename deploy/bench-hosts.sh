@@ -371,13 +371,19 @@ lose() {
 	done
 }
 
+# The reporter names the zone for all hosts. If each looked for the oracle, a late one would find its successor.
 lose_oracles_zone() {
 	local zone name lost=()
+	sleep_until $((from[lost-zone] - pause_seconds + 1))
+	if [[ $me == "$reporter" ]]; then
+		for zone in 0 1 2; do
+			! has_oracle "${hosts[zone]}" || break
+		done
+		echo "$zone" >"$work/zone"
+		mv "$work/zone" "$work/gathered/zone"
+	fi
 	((${#nodes[@]})) || return 0
-	sleep_until $((from[lost-zone] - 2))
-	for zone in 0 1 2; do
-		! has_oracle "${hosts[zone]}" || break
-	done
+	zone=$(web --retry 20 --retry-delay 1 --retry-all-errors "http://$reporter:$gather_port/zone") || die "$reporter has named no zone"
 	for name in "${!zone_of[@]}"; do
 		((zone_of[$name] != zone)) || lost+=("$name")
 	done

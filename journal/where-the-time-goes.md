@@ -92,3 +92,36 @@ Every answer to a slow oracle made more work, for it and for everybody.
 2. The tail is next. Move leaders off a saturated store within a second or two, and let the log of decisions keep what is left from holding other transactions.
 3. Only then do the chosen waits matter: 24 ms for a fence, and the pacing of votes and stamps.
 4. Each packet costs the machine about as much as the store's own work, so fewer peers and frames would give the slow machines room too.
+
+## After the first cures
+
+**The further questions.** Do the cures for a slow oracle and for saturated stores hold at this size, and what do they cost there? Does the join agree with 400 stores, and what would it gain? Can a whole zone be lost?
+
+We made three more runs of the same size. Each is a single run, on machines whose stolen time differs from minute to minute, so differences of less than a factor of two in lag mean nothing.
+
+| Commits a second, and lag p50 / p99 in ms | Before (the second run above) | [The first cures](runs/400-stores-first-cures.txt), `a9f613f2` | [The second cures](runs/400-stores-second-cures.txt), `4f06a49e` | [The same with the log on](runs/400-stores-log-on.txt) |
+|---|---|---|---|---|
+| The log of decisions | Not built | In shadow, and then off | Off | On |
+| Steady | All; 1,180 / 3,432 | 237,000; 14,974 / 17,959 | **All; 1,639 / 5,422,** and 435 / 1,636 in the next ten seconds | 232,000; 246 / 6,471 |
+| A commit's p50 / p99 when steady | 217 / 825 | 357 / 2,723 | 212 / 1,363 | **1,013 / 5,461** |
+| One and a half times the load | 373,000 | 186,000 | 369,000 | |
+| A starved oracle and a lost rack | **2,090;** over a minute | 46,000; 605 / 1,960 | **179,000;** 741 / 3,366 | |
+| History | Checked up to the collapse | Clean | Clean | Checked up to the last fault |
+| Making the ranges | 124 s | 176 s | 124 s | 102 s |
+
+**The collapse is cured, and the tail is not.** With the oracle starved the cluster now slows to 72% of the load, and its checkpoint stays within four seconds.
+
+**The first cures made things worse, and only this size showed it.** The oracle shed for its own lateness, which took a load that could be carried down to a sixth. Control called 384 stores slow in three minutes, and the balancer gave them their leaders back, at 900 tasks a second.
+On capture nodes, all streams queued for the join's one mutex. Every one of those changes had passed on 48 stores.
+
+**Evacuation does not catch the tail.** In the run of the second cures the last store was still 558 ms behind at the median, against 45 ms for nine in ten. Half of the slow spells are over within five seconds, which is about what noticing one and moving 375 leaders take.
+Our guess above, that moving leaders would be the cheap cure, was wrong.
+
+**A commit spends half of its time between its lock and its stamp:** 89 ms on average, and then 23 ms to its answer. The first includes the wait for the transaction's other part.
+
+**The log of decisions is right at this size, and too slow.** The join never differed from the stores, in shadow or on. But a batch took 134 ms on average to become durable while the oracle had a good machine.
+The oracle then moved to a machine that lost 35% of its time, beside one that lost 50%, and a batch took 820 ms. Every commit waits for that, so the median rose to a second. The join waited for the log 88% of the time, and for parts 8%.
+A sync takes these machines 1.3 ms and a round trip 2 ms, so that time is spent in queues. We have not found which. **That is what stands in the way of 250 ms,** and the log stays off until it is found.
+
+**The loss of a zone is still untried at this size.** Each host asked by itself which zone had the oracle, and those that got no answer in time killed the wrong one. So 128 stores of one zone died, and 8 of another.
+About 5,900 ranges had no quorum, and the checkpoint rightly stood still. All other ranges had leaders within five seconds, and 226,000 commits a second went on. One host now chooses the zone for all.

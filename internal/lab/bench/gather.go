@@ -15,12 +15,14 @@ const maxResultBytes = 64 << 20
 var resultName = regexp.MustCompile(`^[a-z0-9]{1,64}\.(gz|txt)$`)
 
 // Gatherer is how hosts that share no file system agree on a run and pool its results.
-// GET /start returns the file of that name in dir, once there is one. PUT /results/NAME
+// GET /start and GET /zone return the file of that name in dir, once there is one. PUT /results/NAME
 // saves a file under dir/results, where it appears only when it is whole.
 func Gatherer(dir string) (http.Handler, error) {
 	results := filepath.Join(dir, "results")
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /start", func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, filepath.Join(dir, "start")) })
+	for _, name := range []string{"start", "zone"} {
+		mux.HandleFunc("GET /"+name, func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, filepath.Join(dir, name)) })
+	}
 	mux.HandleFunc("PUT /results/{name}", func(w http.ResponseWriter, r *http.Request) {
 		name := r.PathValue("name")
 		if !resultName.MatchString(name) {
