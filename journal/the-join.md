@@ -100,6 +100,26 @@ The reference load, on all 32 cores, for 10 s. The two builds' generators differ
 
 Here the log gains nothing that matters. It moves about 5 ms from the lag into the commit, and takes 5% more CPU than c8955f36, and 12% more than the same build with the log off.
 
+With only two-phase commits at the same load, from c8955f36's generator for both builds, the log stays idle and the join blind. p99 from start to checkpoint was 61 (54–111) for c8955f36 and 75 (58–97) with the log on,
+the medians were 40.1 and 40.5, and the nodes took 10.7 cores in both. The ranges overlap, so three runs cannot say that it is no worse, nor that it is.
+
+A first attempt at that comparison collapsed, at half the rate and with commits of 9 s, and I took it for the guards' doing. Crossing each generator with each build's nodes showed that
+the new generator alone was the cause: in two phases it took three times the CPU.
+
+### With a frozen store or rack
+
+The 48 stores again, with no other stalls. A rack is 12 of them. The figures are for the 10 s in which the rack was frozen, or the 3 s in which the store was.
+
+| | Rack: c8955f36 | Rack: the log on | Store: c8955f36 | Store: the log on |
+|---|---|---|---|---|
+| Lag p99, whose target is 50 | 549 (520–854) | **4.3** (3.9–48.6) | 512 (478–841) | **7.1** (6.9–20.2) |
+| The checkpoint's greatest age | 753 (703–1,000) | 122 (92–200) | 620 (551–949) | 113 (100–205) |
+| Commit p99 | 435 (433–573) | **2,253** (2,106–2,317) | 239 (204–589) | **1,699** (1,017–2,043) |
+| p99 from start to checkpoint | 685 (641–997) | **2,255** (2,104–2,319) | 627 (583–1,059) | 1,017 (435–1,698) |
+
+So the lag met its target, and the time from start to checkpoint got worse, which is why the two are always given together. Each build ran with its own generator, and the new one's client was then
+slow to give up a silent store.
+
 ### On 400 stores, in shadow
 
 One run, with 12 capture nodes on shared hosts of four cores, at 250,000 commits a second. It had an overload, a frozen oracle and a lost rack. **No node found a difference.**
