@@ -117,8 +117,8 @@ The 48 stores again, with no other stalls. A rack is 12 of them. The figures are
 | Commit p99 | 435 (433–573) | **2,253** (2,106–2,317) | 239 (204–589) | **1,699** (1,017–2,043) |
 | p99 from start to checkpoint | 685 (641–997) | **2,255** (2,104–2,319) | 627 (583–1,059) | 1,017 (435–1,698) |
 
-So the lag met its target, and the time from start to checkpoint got worse, which is why the two are always given together. Each build ran with its own generator, and the new one's client was then
-slow to give up a silent store.
+So the lag met its target, and the time from start to checkpoint got worse, which is why the two are always given together. Each build ran with its own generator, and the new one's client then waited
+for up to 3.2 s before it gave up a silent store. That is the likely cause, but **it has not been shown that the log has no part in it.** The next step is to time one build with the log off and on.
 
 ### On 400 stores, in shadow
 
@@ -132,3 +132,7 @@ But the run showed two faults that 48 stores had not.
 
 A capture node took 1.37 cores in shadow, and 0.83 in a later window with the log off and a fifth less load. In its profile the core had 19% and the stream of parts 15%, at 10,400 frames a second.
 Putting the parts into the frames of the first stream would save about a tenth, but each vote would then wait for its store's next watermark. That was not built.
+
+### Has it earned the default?
+
+Not yet. It wins clearly among stalling stores, gains nothing on quiet ones, and the figures with a frozen rack are open. On 400 stores it has run only in shadow, and only before the inbox.
