@@ -177,3 +177,23 @@ func TestAPartGoesAgainOnlyOnceAnotherStoreLeads(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeCallLengthensTheSilenceThatIsBorne(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		calls, bytes int
+		silent       bool
+	}{{1, 400, true}, {1000, 400, true}, {1, 100 << 10, false}} {
+		client := New(Config{})
+		l := client.linkTo(1)
+		for id := range uint64(c.calls) {
+			l.inFlight[id+1] = &call{bytes: c.bytes, parked: &route{}}
+		}
+		for range silentSweeps + 1 {
+			client.checkSilence(l)
+		}
+		if client.Close(); l.silent != c.silent {
+			t.Errorf("%+v: the store counts as silent: %t", c, l.silent)
+		}
+	}
+}

@@ -19,7 +19,8 @@ const (
 
 	sweepInterval = 50 * time.Millisecond
 	// A store that owes answers and sends nothing is pinged after pingSweeps, and counts as silent after silentSweeps. Its connection is
-	// ended after hangUpSweeps. The last two grow with its distance, and by one for each bytesPerSweep that it has yet to answer, up to one part's.
+	// ended after hangUpSweeps. The last two grow with its distance, and by one for each bytesPerSweep of the largest call that it has yet to answer.
+	// The sum of its calls does not count, since that grows fastest when the store is frozen.
 	pingSweeps, silentSweeps, hangUpSweeps, bytesPerSweep = 4, 11, 40, 3 << 10
 	// A store that answers pings may be cut off from its peers. So after each suspectSweeps for which it has had a call, its lead is
 	// checked. After resendSweeps the call is sent again all the same.
@@ -46,7 +47,6 @@ type link struct {
 
 	queue     []*call
 	inFlight  map[uint64]*call
-	owedBytes int
 	lastID    uint64
 	flushedAt time.Time
 	quiet     int // Sweeps since it was last heard, while it owed answers.
@@ -104,7 +104,6 @@ func (c *Client) send(call *call) {
 // land takes a call out of flight.
 func (l *link) land(call *call) {
 	delete(l.inFlight, call.id)
-	l.owedBytes -= call.bytes
 	call.link, call.id = nil, 0
 }
 
@@ -142,7 +141,7 @@ func (c *Client) post(l *link) {
 		b[at+bodyAt-1] = byte(kind)
 		commitcall.EndFrame(b[at:])
 		l.inFlight[l.lastID], call.id, call.bytes, call.sweeps = call, l.lastID, len(b)-at, 0
-		l.owedBytes, sincePing = l.owedBytes+call.bytes, sincePing+call.bytes
+		sincePing += call.bytes
 		if l.fallsBack() {
 			c.fallBack(l, call.id, kind, bytes.Clone(b[at+bodyAt:]))
 			b = b[:at]
@@ -270,7 +269,12 @@ func (c *Client) checkSilence(l *link) {
 	if l.quiet++; l.conn != nil && l.conn.heard.Swap(false) {
 		l.quiet, l.silent, l.obstacle = 0, false, ""
 	}
-	allowance := l.farSweeps + min(l.owedBytes, commitcall.MaxRequestBytes)/bytesPerSweep
+	allowance := l.farSweeps
+	if l.quiet > silentSweeps {
+		for _, call := range l.inFlight {
+			allowance = max(allowance, l.farSweeps+call.bytes/bytesPerSweep)
+		}
+	}
 	switch {
 	case l.quiet == pingSweeps && l.conn != nil:
 		c.write(l.conn, appendPing(nil))
