@@ -43,11 +43,25 @@ These are single runs of `journal/writers/time.sh`, with two keys in each transa
 | Python, `update` with two reads, 64 threads | 220; 4,912 | 847; 1,142 |
 | HTTP with an `id`, 64 connections | 3,236; 1,054 | 3,042; 575 |
 | 256 connections | | 7,684; 427 |
+| Java, `write`, 64 threads, at `b77ee607` | 510 µs in an earlier measurement | 6,662; 243 |
+| 256 threads | | 17,807; 170 |
 
 A lone Python thread still pays for one call of gRPC for each commit's timestamp, which is most of its CPU.
 
 **The peak did not reach 80,000.** Offered that on twelve stores for ten seconds, the cluster committed 47,700 on a busy host. With admission's window and a turn's work four times as large it committed 61,700 and 69,800, at 250 and 228 µs.
 The stores then used 1.3 cores each, so the loop is the limit. The wider window was not kept, since nothing has shown what it does to the checkpoint in an overload.
+
+## What was wrong at first
+
+A writer bears a longer silence from a store to which it is sending much, since a narrow link needs the time. That allowance first went by all unanswered bytes, which grow fastest when the store is frozen.
+Under load the writer then took 3.2 s to look for the new leaders, and no test saw it, since those send little. It now goes by the largest call.
+
+`rangefeed bench --scenario silent-store --stores 9 --ranges 900 --rate 12000 --consumers 1 --duration 4s`, three runs each, in ms:
+
+| | By all bytes | By the largest call |
+|---|---|---|
+| Commit p99 while the store is silent | 2,600 (2,487–2,804) | 512 (479–523) |
+| Writes resumed after | 3,510 (3,505–3,524) | 863 (823–868) |
 
 ## What it costs
 

@@ -30,13 +30,15 @@ These are single runs on five cores of a crowded machine, with twelve writer pro
 | HTTP, twice or four times the peak, with the capture node's one core full | 2 to 20% | **0 to 5%** | 0.8 s |
 | A burst of 5,000 updates of 50 counters, or control paused for 3 s | Did not recover on crowded cores | All of the load again | |
 
-**The HTTP case is open.** Each request that waits is a connection. Callers then dial thousands more, the node reaches its limit on open files, and accepting and closing takes its core. A dump showed 3,260 connections
+On a quiet machine one more run of HTTP at twice the peak carried all that was offered, with the node's core three quarters busy.
+
+**The HTTP case with a full core is open.** Each request that waits is a connection. Callers then dial thousands more, the node reaches its limit on open files, and accepting and closing takes its core. A dump showed 3,260 connections
 in the kernel's backlog and 2,500 that had yet to say anything. Refusing requests that had stood in the node's own line for 250 ms (`gateway/backlog.go`) did not cure it. Next would be to count the wait in the kernel's backlog too, and to refuse before parsing, which is a sixth of the node's CPU.
 
 ## What was wrong at first
 
 - **A fixed margin of 500 ms was too small for 400 shared machines.** Their median swings between 200 and 600 ms with no queue that a writer could shorten, and the cluster carried 237,000 of 250,000 a second, where it had carried all.
-  The margin now follows the deadline. That has been modelled, and not yet run at that size.
+  The margin now follows the deadline. With that, the next point and changes to the oracle's shedding, 400 stores carried all of the steady load, and 368,000 a second of 375,000.
 - **The line for shed starts had the very fault that the window cures.** It asked for its oldest callers, who had given up by the time of the answer: in a model, none of 1,000 admitted timestamps a second was used. It also fell back to asking for 32 after one empty answer,
   and under a steady load was never empty, so never ended. On 400 stores that deepened the oracle's own cuts, down to 2,000 commits a second.
 - **"Fewer calls are still slow" does not show that the cluster is slower.** At the start of an overload the window is several times too large, and a third of it is still slow. Twelve writers then took 800 ms for their best. The times must also be alike.
