@@ -28,3 +28,30 @@ Both halves produce the same thing: a list of *refs*, each with a change's offse
 | A cursor measures its own share of the log | Guess from its keys | `prefix=load/` is often all the data, and then refs and indexes are pure cost |
 
 Feeds in key order use the index but not the router, since they follow the arrivals.
+
+## What it gained
+
+These are three alternating runs of `go test ./internal/lab/fanout -bench .` on a machine with 32 cores, with a capture node of eight, three stores and the readers all on it.
+Values are of 100 B to 8 kB, about 650 B on average, and tenants are uneven. *Before* lacks the router, the index and the pacing of quiet feeds, so the gains are of the three together.
+
+| | Before | After |
+|---|---|---|
+| Capture's cores with 1,000 narrow readers, at 2,000 commits a second | 3.2 to 3.4 | 0.98 to 1.02 |
+| Another reader's p99 beside them, against 5.1 to 5.4 ms alone | 23 to 26 ms | 15.9 to 16.3 ms, and see below |
+| 1,000 readers go back 12 s, which is 230 MiB: time until all are back | Over 15 s | 1.3 to 1.5 s |
+| Another reader's p99 meanwhile | 4.6 to 5.4 s | 50 to 61 ms |
+| 5 million changes a second of 100 B, to 1,000 readers: p99, and cores | 81 to 173 ms, 6.9 to 7.4 | 46 to 54 ms, 5.0 to 5.3 |
+| The same offer with the larger values: changes delivered a second | 1.03 to 1.17 million | 0.94 to 1.18 million |
+| Capture's µs for each change of a backlog, in 1, 16 and 64 partitions | 1.1, 8.6 and 37.5 | 1.1, 4.5 and 6.5 |
+| So each partition from 16 to 64 costs | 0.60 µs | 0.04 µs |
+
+The benchmarks of partitions and of going back ran side by side.
+
+**Five million large changes a second are missed by far.** That is 3.3 GB a second. A batch costs about 50 µs, spread over gRPC, the socket and the history, and each byte is copied three times.
+Once the readers fall behind, each wants a tenth of the log, which is over 2,048 changes of a segment, so we believe that they read whole frames as before. We have not profiled that state.
+Readers of the same keys could share one encoded message.
+
+**The first partitions cost more than the later ones,** since each change is then a read of its own, at about 3 µs.
+
+**A wrong guess about the 16 ms.** We blamed the thousand feeds' timers, which had all begun together, and spread them. Then we saw that each narrow feed counted as a reader of whole frames for its first
+two seconds, and that a thousand of those make the seals rest for 12.5 ms.
