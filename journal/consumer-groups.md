@@ -41,3 +41,8 @@ We found one more by reading. A group at its limit of workers refused the next f
 - The lease rests on clocks that run at about the same rate. The epoch does not, and it is the only protection for a change that a paused worker has in hand.
 - Each worker causes up to two writes a second of control's record of holds. Writes that wait together share one.
 - A first report that arrives after its group was deleted creates the group again. It has no count of deletions, as acknowledgements do.
+
+## What was measured
+
+This is one run of `BenchmarkAGroupGrowsAndLosesAWorker` in `internal/lab/fanout`, with Go workers on a busy machine, and an offer of 5,000 commits a second.
+While the group went from 1 to 16 workers, the oldest change that any was given was 0.25 s old. After a worker died it was 4.4 s old. Capture took 0.5 cores for one worker, and 1.0 for sixteen.

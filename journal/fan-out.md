@@ -55,3 +55,4 @@ Readers of the same keys could share one encoded message.
 
 **A wrong guess about the 16 ms.** We blamed the thousand feeds' timers, which had all begun together, and spread them. Then we saw that each narrow feed counted as a reader of whole frames for its first
 two seconds, and that a thousand of those make the seals rest for 12.5 ms.
+Both are mended, but we have not measured again, so the target of twice the lag alone is not shown to be met.

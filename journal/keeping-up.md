@@ -58,3 +58,23 @@ All the readers' checks then stay as they were. The key travels in a header, bec
 A feed sends only under a lease from control, which lasts half a second. With the oracle 150 ms away the answer took longer than that, so each batch waited for a lease of its own.
 Batches were one small checkpoint each, and the feed gained 60 ms a second. A feed that has had to wait now joins the batches that are ready, as one that waits for previous values does.
 The rule for leases is unchanged, since all of a joined batch has been read by the time that the feed checks its lease.
+
+On a real cluster with a slow control, that alone was not enough: three consumers at 500 commits a second were 17 s behind after 22 s, where they had been 21 s.
+
+## What was measured
+
+These are single runs on a machine that was busy with other tests. We have not run the samples at 20,000 commits a second.
+
+| Reader | Before | After |
+|---|---|---|
+| The Python, Java and Go samples at 500 commits a second: their checkpoint's age after 30 to 40 s | 23 to 32 s | 2 to 8 ms |
+| A program that takes 20 ms over each checkpoint, at 400 changes a second | 125 s behind after 300 s | Level, with 41 checkpoints a second |
+| A quiet prefix, with 5 ms for each checkpoint | 10 s behind after 30 s | 10 ms, with five checkpoints a second |
+| A transaction of 20 MB through streams of 15 s at 1 MB a second | Never passed | Passed on the second stream, in Python and Java |
+
+At 1,000 commits a second, the samples of Python, asyncio, Java and a group, taken word for word from their pages, all had acknowledgements under 0.8 s old. So had `tail`, Go and a plain HTTP loop.
+
+## Changes as blocks
+
+Python and Java parsed JSON inside JSON, and rebuilt each change's encoding to hash it. They now ask for the encoded bytes. With values of 640 B, on the same busy machine, Python took 3.5 to 4.2 µs a change
+and Java 2.0, where both had been measured at 11 to 19. The aims were 3 and 1.5. Python's asyncio reader took 6 to 7.5. Parsing JSON by hand had been tried for Java, and gave under four times the rate.
