@@ -133,6 +133,14 @@ But the run showed two faults that 48 stores had not.
 A capture node took 1.37 cores in shadow, and 0.83 in a later window with the log off and a fifth less load. In its profile the core had 19% and the stream of parts 15%, at 10,400 frames a second.
 Putting the parts into the frames of the first stream would save about a tenth, but each vote would then wait for its store's next watermark. That was not built.
 
+### On 400 stores, with the log on
+
+A later run had the inbox, and capture hosts of six cores. Again no node found a difference, and 8 to 31 parts a second were late, where up to 100,000 had been. The join waited for parts for 4% to 11% of the time.
+**But the gain was small.** From 55 to 75 s the checkpoint's median age was between 250 and 350 ms, against the frontier's 500 to 750, and both had a p99 between 1.5 and 2 s. In the steady window lag p99 was 6.5 s, and the median commit took a second.
+For 82% to 96% of the time the join was waiting for the log's next batch. So the log came late from the oracle, and why is not known. The run then lost a zone, after which the frontier stood still at a range that reported no quorum, and so did the join.
+
+The share of the memory for parts stayed full, because a frame is kept whole for one dropped part. That cost nothing that could be seen.
+
 ### Has it earned the default?
 
-Not yet. It wins clearly among stalling stores, gains nothing on quiet ones, and the figures with a frozen rack are open. On 400 stores it has run only in shadow, and only before the inbox.
+Not yet. It wins clearly among stalling stores, gains nothing on quiet ones, and the figures with a frozen rack are open. On 400 stores it has been right, but not yet fast.
