@@ -70,9 +70,15 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge := func(name, help string, read func(stats) uint64) {
 		m.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, reader(read)))
 	}
-	seconds := func(name, help string, read func(stats) time.Duration) {
+	inSeconds := func(read func(stats) time.Duration) func() float64 {
 		nanos := reader(func(s stats) uint64 { return uint64(read(s)) })
-		m.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name + "_seconds", Help: help}, func() float64 { return time.Duration(nanos()).Seconds() }))
+		return func() float64 { return nanos() / float64(time.Second) }
+	}
+	seconds := func(name, help string, read func(stats) time.Duration) {
+		m.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name + "_seconds", Help: help}, inSeconds(read)))
+	}
+	timeSpent := func(name, help string, read func(stats) time.Duration) {
+		m.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name + "_seconds_total", Help: help}, inSeconds(read)))
 	}
 	gauge("replicas", "Replicas held.", func(s stats) uint64 { return uint64(s.Replicas) })
 	gauge("leaders", "Ranges led.", func(s stats) uint64 { return uint64(s.Leaders) })
@@ -104,8 +110,8 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge("pending_votes", "Votes that the oracle has yet to get or to answer.", func(s stats) uint64 { return uint64(s.Parts.Pending) })
 	gauge("parts_in_doubt", "Parts of sequenced commits that hold the checkpoint until the other parts have answered.", func(s stats) uint64 { return uint64(s.Parts.InDoubt) })
 	counter("parts_stamped", "Parts that got a commit timestamp from the oracle.", func(s stats) uint64 { return s.Parts.Stamped })
-	counter("parts_voting_milliseconds", "The time of the stamped parts from their locks to their stamps. It includes the wait for the other parts.", func(s stats) uint64 { return uint64(s.Parts.Voting.Milliseconds()) })
-	counter("parts_committing_milliseconds", "Their time from their stamps to their answers.", func(s stats) uint64 { return uint64(s.Parts.Committing.Milliseconds()) })
+	timeSpent("parts_voting", "The time of the stamped parts from their locks to their stamps. It includes the wait for the other parts.", func(s stats) time.Duration { return s.Parts.Voting })
+	timeSpent("parts_committing", "Their time from their stamps to their answers.", func(s stats) time.Duration { return s.Parts.Committing })
 	counter("parts_dropped", "Parts that were rolled back because another part was refused or late, or because they could not vote.", func(s stats) uint64 { return s.Parts.Dropped })
 	counter("parts_sealed", "Parts that had to ask the other parts for their outcome, after a fault or a change of leader.", func(s stats) uint64 { return s.Parts.Sealed })
 	counter("parts_refused", "Parts refused for want of a session with the oracle, or of room in it.", func(s stats) uint64 { return s.Parts.Refused })

@@ -120,7 +120,7 @@ def main() -> None:
 
     sums = total(nodes["store"])
     print("A part's mean time, in ms:", ", ".join(
-        f"{step} {sums[f'rangefeed_store_parts_{step}_milliseconds_total'] / max(sums['rangefeed_store_parts_stamped_total'], 1):.0f}" for step in ("voting", "committing")))
+        f"{step} {(sums[f'rangefeed_store_parts_{step}_milliseconds_total'] + 1000 * sums[f'rangefeed_store_parts_{step}_seconds_total']) / max(sums['rangefeed_store_parts_stamped_total'], 1):.0f}" for step in ("voting", "committing")))
     for name in ("rangefeed_capture_join_frontier_age_seconds", "rangefeed_capture_join_age_seconds"):
         if (histogram := buckets(capture, name + "_bucket")) and histogram[-1][1]:
             print(f"{name}, in ms: p50 {quantile(histogram, 0.5):.0f}, p99 {quantile(histogram, 0.99):.0f}")
