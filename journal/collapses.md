@@ -60,6 +60,11 @@ The cost is that a real death amid many stalls is noticed after a second, and no
 | 250,000, on any | 249,000 | 4.0 to 4.5 | 33 to 35 / 66 to 71 |
 | 250,000, with all three nodes on one core | 243,000 to 248,000 | 0.65 to 0.69 | 155 to 199 / 377 to 672 |
 | 1,000,000, on any | 991,000 to 995,000 | 5.8 to 5.9 | 43 to 46 / 101 to 108 |
+| 625,000 from 1,000 stores, on any | 615,000, 618,000, and 484,000 in a run that lost time to its host | 5.1 to 5.6 | 165 to 169 / 268 to 311, and 1,925 / 3,097 |
+| *Before these changes:* 250,000, on any | 249,000 | 4.4 to 4.6 | 34 / 67 to 69 |
+| *Before:* 250,000, on one core | 238,000, 239,000, and once some were never stamped | 0.65 to 0.67 | 455 to 643 / 774 to 1,597 |
+
+On one core, the changes cut the median wait for a stamp to about a third. They hardly change the CPU. We did not offer the earlier code a million.
 
 So the votes cost little, and the oracle takes whatever cores it finds to handle messages one by one. Giving it fewer threads, as [a calm store has](thrifty-stores.md), is the next thing to try for its CPU.
 
