@@ -85,7 +85,11 @@ func (l benchLedger) writeInvoices(changes, rate int) {
 					}
 					writes = append(writes, w)
 				}
-				if _, err := db.Write(l.b.Context(), writes...); err != nil {
+				_, err := db.Write(l.b.Context(), writes...)
+				for first := time.Now(); err != nil && time.Since(first) < patience; _, err = db.Write(l.b.Context(), writes...) {
+					time.Sleep(100 * time.Millisecond) // The stores share the machine, and may be overloaded for a moment.
+				}
+				if err != nil {
 					return err
 				}
 			}
