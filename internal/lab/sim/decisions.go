@@ -57,7 +57,7 @@ func RunWithLog(seed uint64, logf func(format string, args ...any)) Result {
 	w := newWorld(seed, logf)
 	w.decisions = decisions{setting: &pb.DecisionLog{}, forgets: seed%4 == 0,
 		joined: map[timestamp.TS]bool{}, unsynced: map[timestamp.TS]bool{}, denied: map[sequence.Name]bool{}}
-	w.startSequencing(pick(w, 0, 0, 0, 29, 100))
+	w.startSequencing(pick(w, 0, 0, 0, 29, 400))
 	// With few two-phase writers the join is mostly ahead, and with many a store takes a guard of all keys.
 	w.twoPhaseOdds, w.maxRanges = pick(w, 2, 2, 10, 50), pick(w, 6, 6, 6, 40)
 	return w.play(func() {
