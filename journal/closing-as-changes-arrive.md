@@ -63,9 +63,18 @@ A profile of the writing backend was flat, with JSON's lexer first at 9%. Writin
 | A row is altered, lost, revived or set back, and then amended | The period stays open, and the sink stops | The same |
 | A change is altered, lost or repeated before it is read back | The same | The same |
 | A row that does not change in the period is altered, lost or invented | The same | The period closes with the right bill. Its state is an error, and the pass stops the sink |
-| A change is altered after it is read back, and before the close | The same | The period closes with the sum of the right bill. The bill is an error |
+| A change is altered after it is read back, in a table with up to a million changes in the period | The same | The same |
+| Likewise, with more | The same | The period closes with the sum of the right bill. The bill is an error, and a second summing stops the sink |
 
-Neither gives a wrong answer, and both give the right ones once the damage is undone. The last two rows differ in when the user hears of it. No close that leaves those rows unread can do otherwise.
+Neither gives a wrong answer, both stop the sink, and both give the right answers once the damage is undone. Two rows differ in whether the period has closed by then.
+
+At first a change that was altered after its lane had read it stopped nothing: only its bill failed, when somebody asked. Now the changes are summed twice, the second time with one hash each.
+That is about a tenth of the work of reading them back, so the close can afford it up to a million changes, and the background does the rest in slices.
+
+**No close that takes a bounded time can remove the difference.** Suppose that a close reads fewer than all rows and changes once its period has ended, and that it closes a sound ledger. Take a row that it did not read.
+Let the disk alter that row just after the period's end, which fires no trigger, writes no log record and moves no counter. The close reads the same bytes as before, so it closes the period again, where a whole close would not.
+So the same verdict for every damage needs every row to be read after the period's end, which is the cost that had to go. A whole close has the same gap from the moment of its snapshot on, and only draws the line later.
+A trigger could show edits that are made through SQL, but [that was the cheap close which had to be taken out](closing-a-period.md#why-it-was-taken-out).
 
 **A wrong guess.** The pass first judged a row by the state's sum without timestamps, which the answers use. It found an altered `ts`, and then let the sink go on. It now asks the close's own check.
 

@@ -42,7 +42,7 @@ func sealedLedger(t *testing.T, url, name string) *ledger {
 }
 
 // Each kind of damage befalls a ledger whose close reads everything, and one whose close goes by its lanes and seals. Neither may give a wrong
-// bill or state, both must stop or refuse the bill, and once the damage is undone both must give the answers of a ledger that had none.
+// bill or state, both must stop the sink, and once the damage is undone both must give the answers of a ledger that had none.
 func TestLanesGiveTheVerdictsOfAWholeClose(t *testing.T) {
 	t.Parallel()
 	url := outside.StartPostgres(t).URL
@@ -131,11 +131,10 @@ func TestLanesGiveTheVerdictsOfAWholeClose(t *testing.T) {
 					t.Fatalf("the bill is %q, where it was %q, and the state %q, where it was %q", bill, wantBill, state, wantState)
 				}
 				closed := l.ask(conn, `SELECT 'yes' FROM @_closed_periods WHERE period_end = $1`, l.end()) != ""
-				if closed && (kind == "whole" || c.harmsBill && c.when != afterTheLanes) {
+				if closed && (kind == "whole" || c.harmsBill) {
 					t.Errorf("the period has been closed")
 				}
-				// A change that is altered once it has been read is like one that is altered after its close: its bill is an error.
-				if stopped = cmp.Or(stopped, l.check()); !strings.Contains(fmt.Sprint(stopped), "undo whatever has altered") && (!c.harmsBill || !closed) {
+				if stopped = cmp.Or(stopped, l.check()); !strings.Contains(fmt.Sprint(stopped), "undo whatever has altered") {
 					t.Errorf("the sink has ended with %v", stopped)
 				}
 
@@ -192,5 +191,29 @@ func TestALargeLedgerClosesWithoutItsRowsAndReadsThemAfterwards(t *testing.T) {
 			}
 			closesBySeals(l, 100, -101)
 		})
+	}
+}
+
+func TestAChangeOfALongPeriodThatIsAlteredAfterItsLaneStopsTheSink(t *testing.T) {
+	t.Parallel()
+	url := outside.StartPostgres(t).URL
+	l, conn := sealedLedger(t, url, "long"), connect(t, url)
+	var changes []int
+	for i := range 600 { // The close sums up to ten times what makes this ledger large.
+		changes = append(changes, 3000+i)
+	}
+	l.amend(changes...)
+	must(t, l.check())
+	l.tamper(conn, `UPDATE @_changes SET before_amount = 1 WHERE id = 100003300`)
+	must(t, l.close())
+	for range 2 {
+		if err := l.check(); !strings.Contains(fmt.Sprint(err), "does not have the changes with which") || l.ask(conn, billSQL, l.end()) != "" {
+			t.Fatalf("the check gave %v, and the bill is %q", err, l.ask(conn, billSQL, l.end()))
+		}
+	}
+	l.tamper(conn, `UPDATE @_changes SET before_amount = NULL WHERE id = 100003300`)
+	must(t, l.check())
+	if bill, left := l.ask(conn, billSQL, l.end()), l.ask(conn, `SELECT count(*)::text FROM @_state_sums WHERE name = '@.unsummed'`); !strings.HasPrefix(bill, "600 ") || left != "0" {
+		t.Errorf("with the damage undone the bill is %q, and %s periods are left to check", bill, left)
 	}
 }

@@ -139,7 +139,10 @@ func (b *books) close(ctx context.Context, partitions []partitionRow) error {
 		return sink.Fatal(fmt.Errorf("%s; %w", period.Mistyped, errAltered))
 	}
 	b.closing = closing
-	return b.carryForward(ctx, closing, unread)
+	if err := b.carryForward(ctx, closing, unread); err != nil {
+		return err
+	}
+	return b.resum(ctx)
 }
 
 // balance returns the totals of the state at the period's end, unless they are not the wanted ones. Unread says that only the seals vouch for them.

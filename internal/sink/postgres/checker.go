@@ -161,6 +161,13 @@ func (d *Destination) drive(ctx context.Context, conn *pgx.Conn, index uint32, g
 		for _, t := range d.tables {
 			began := time.Now()
 			left, err := d.advance(ctx, conn, t, index, g)
+			if err == nil && g.passes && index == 0 && !left.behind {
+				var progress string
+				if progress, err = d.resumSlice(ctx, conn, t); progress != "" {
+					busy = true
+					show(progress)
+				}
+			}
 			switch {
 			case errors.Is(err, errLaneTaken), inClass(err, "40001"):
 				busy, pause = true, pause+lanePoll
