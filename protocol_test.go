@@ -36,6 +36,7 @@ var gated = map[string]string{
 	"Control.SinkOrders":            "capture/serve/sink_records.go",
 	"Feed.SaveSinkRecords":          "capture/serve/sink_records.go",
 	"Control.ReportToGroup":         "capture/serve/groups.go",
+	"HorizonRecord.crews":           "control/groups.go",
 	"Hold.group":                    "control/groups.go",
 	"Control.SinkReceipts":          "capture/serve/sink_records.go",
 	"Feed.SinkReceipts":             "capture/serve/sink_records.go",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ type Group struct {
 	// which defaults to "/". With 2, the keys under "load/acme/" stay together, and so do the transactions among them.
 	Parts     int
 	Separator string
+
+	crewSize uint32 // See JoinCrew.
 }
 
 func (g Group) keyPart() *pb.KeyPart {
@@ -85,6 +88,16 @@ func (c *Client) JoinAsMember(ctx context.Context, g Group) (*Member, error) {
 	return c.joinAsMember(ctx, g, func() bool { return false })
 }
 
+// JoinCrew is JoinAsMember for a program that divides its own work into so many slots, from 1 to [Slots], and keeps its own
+// progress. A crew has no keys, takes no [Member.Done] and holds no history. It is no consumer, and lasts only as long as its members.
+// Those that give another size are another crew.
+func (c *Client) JoinCrew(ctx context.Context, name string, size int) (*Member, error) {
+	if size < 1 || size > Slots {
+		return nil, fmt.Errorf("a crew has 1 to %d slots, not %d", Slots, size)
+	}
+	return c.JoinAsMember(ctx, Group{Name: name, crewSize: uint32(size)})
+}
+
 func (c *Client) joinAsMember(ctx context.Context, g Group, absent func() bool) (*Member, error) {
 	keys, err := g.Keys.encode()
 	if err != nil {
@@ -92,7 +105,7 @@ func (c *Client) joinAsMember(ctx context.Context, g Group, absent func() bool) 
 	}
 	m := &Member{
 		client: c, keys: keys, absent: absent, hurried: make(chan struct{}, 1), stopped: make(chan struct{}), changed: make(chan struct{}),
-		next: &pb.GroupReport{Group: g.Name, Worker: rand.Uint64() | 1, KeyPart: g.keyPart(), IfNew: string(g.IfNew)},
+		next: &pb.GroupReport{Group: g.Name, Worker: rand.Uint64() | 1, KeyPart: g.keyPart(), IfNew: string(g.IfNew), CrewSize: g.crewSize},
 	}
 	if err := m.report(ctx, false); err != nil {
 		return nil, err
@@ -126,7 +139,7 @@ func (m *Member) report(ctx context.Context, leave bool) error {
 	a, err := call(ctx, m.client, func(feed pb.FeedClient, ctx context.Context, _ struct{}, opts ...grpc.CallOption) (*pb.GroupAssignment, error) {
 		m.mu.Lock()
 		n := m.next
-		report := &pb.GroupReport{Group: n.Group, Worker: n.Worker, Epoch: n.Epoch, Done: n.Done, Yield: n.Yield, Leave: leave, KeyPart: n.KeyPart, IfNew: n.IfNew}
+		report := &pb.GroupReport{Group: n.Group, Worker: n.Worker, Epoch: n.Epoch, Done: n.Done, Yield: n.Yield, Leave: leave, KeyPart: n.KeyPart, IfNew: n.IfNew, CrewSize: n.CrewSize}
 		m.mu.Unlock()
 		sentAt = time.Now()
 		return feed.ReportToGroup(ctx, &pb.FeedGroupReport{Report: report, Keys: m.keys}, opts...)

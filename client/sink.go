@@ -55,6 +55,7 @@ type SinkReport struct {
 	// ReportInterval, if not zero, promises reports more often than [SinkReportInterval].
 	ReportInterval time.Duration
 	// StandsBy makes the report a question, which is refused with [SinkAlive] until the sink's last process has ended or is late with a report.
+	// With a Place, from cluster version 4 on, it is refused instead while a process of any of the sink's partitions is alive at another.
 	StandsBy bool
 	// Destination, of at most 64 bytes, tells this sink's destination from any
 	// other. With it and no Process, the report only asks whether Name is free.

@@ -33,6 +33,7 @@ func TestContract(t *testing.T) {
 			run("DestinationCrashes", "crashed", destinationCrashes)
 			run("CaptureFails", "capture", captureFails)
 			run("RestartedWithOnePartitionLagging", "parts", restartedWithOnePartitionLagging)
+			run("WorkersComeAndGo", "workers", workersComeAndGo)
 			run("KilledInAHugeTransaction", "huge", killedInAHugeTransaction)
 			run("RefusedRecordIsNeverSkippedSilently", "refused", refusedRecord)
 			run("ChangedSettingsAreRefused", "settings", changedSettings)

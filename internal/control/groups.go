@@ -36,7 +36,7 @@ func (s service) ReportToGroup(ctx context.Context, req *pb.ReportToGroupRequest
 	}
 	var resp *pb.ReportToGroupResponse
 	err = s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
-		if name := req.Report.Group; horizon.Find(r, name).GetOwner() == 0 && sinks.Uses(s.sinks.Local(), name) {
+		if name := req.Report.Group; req.Report.CrewSize == 0 && horizon.Find(r, name).GetOwner() == 0 && sinks.Uses(s.sinks.Local(), name) {
 			return status.Error(codes.FailedPrecondition, pb.NameOfSink(name).Error())
 		}
 		assignment, err := horizon.Report(r, req, now)

@@ -76,7 +76,8 @@ type Config struct {
 	ordered        *client.Timestamp // When the process was given Discard, if that was before the run.
 	// relieves says that this is a standby which has waited for another copy.
 	relieves bool
-	maxEarly int // Lowers maxEarlyChanges, for tests.
+	worker   *worker // If the process shares the partitions.
+	maxEarly int     // Lowers maxEarlyChanges, for tests.
 }
 
 // A name becomes part of paths, topics and consumers' names.

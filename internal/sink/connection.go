@@ -35,6 +35,9 @@ func (r *runner) copy(ctx context.Context) error {
 		r.needs.Before = true
 	}
 	r.reporter.notePlace(w.Place())
+	if err := r.cfg.worker.checkPlace(ctx, r.reporter, false); err != nil {
+		return err
+	}
 	if p, err = p.WithLoadOpened(r.needs.Tables); err != nil {
 		return err
 	}
@@ -180,6 +183,9 @@ func (r *runner) register(ctx context.Context, w Writer, p Progress, last *Progr
 		}
 	}
 	if p, err = r.owner.secureName(ctx, w, p, copied, r.commit); err != nil {
+		return p, err
+	}
+	if err := r.cfg.worker.checkPlace(ctx, r.reporter, true); err != nil {
 		return p, err
 	}
 	return p, r.owner.placeHolds(ctx, w, p, last, r.partitions.isNew)

@@ -97,7 +97,7 @@ func (s *partitions) checkSettings(stored Progress, mayCorrect bool) error {
 		}
 		if mayCorrect && s.schema.has(table) && tables.DifferOnlyInRules(stored.Tables[table], s.schema.Tables[table]) {
 			if s.cfg.relieves && stored.Tables[table] != s.schema.Tables[table] { // Nobody has chosen this moment, so its file need not be the newer.
-				return Fatal(fmt.Errorf("the table %s has [%s], and a standby does not correct that to [%s]; %s; otherwise start it once without --standby",
+				return Fatal(fmt.Errorf("the table %s has [%s], and a standby does not correct that to [%s]; %s; otherwise start it once without --standby, or stop all its workers and start them again",
 					table, stored.Tables[table], s.schema.Tables[table], olderFile))
 			}
 			stored.Tables[table] = s.schema.Tables[table]

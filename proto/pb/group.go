@@ -48,6 +48,8 @@ func (r *GroupReport) Check() error {
 	switch {
 	case r.GetWorker() == 0:
 		return errors.New("a worker needs an id: draw a random number that is not 0 when it starts")
+	case r.CrewSize > GroupSlots || r.CrewSize > 0 && r.Done != 0:
+		return fmt.Errorf("a crew has at most %d slots, and no checkpoint", GroupSlots)
 	case r.Epoch == 0 && r.Done != 0:
 		return errors.New("a worker can be done with a checkpoint only under the epoch of its assignment")
 	}

@@ -93,7 +93,9 @@ type GroupReport struct {
 	Leave   bool     `protobuf:"varint,6,opt,name=leave,proto3" json:"leave,omitempty"`
 	KeyPart *KeyPart `protobuf:"bytes,7,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
 	// Where a group begins if its name does not exist: "snapshot", "now" or a timestamp.
-	IfNew         string `protobuf:"bytes,8,opt,name=if_new,json=ifNew,proto3" json:"if_new,omitempty"`
+	IfNew string `protobuf:"bytes,8,opt,name=if_new,json=ifNew,proto3" json:"if_new,omitempty"`
+	// Unless it is 0, the report is to the Crew of this name and size, and says nothing of keys or checkpoints.
+	CrewSize      uint32 `protobuf:"varint,9,opt,name=crew_size,json=crewSize,proto3" json:"crew_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *GroupReport) GetIfNew() string {
 		return x.IfNew
 	}
 	return ""
+}
+
+func (x *GroupReport) GetCrewSize() uint32 {
+	if x != nil {
+		return x.CrewSize
+	}
+	return 0
 }
 
 // A GroupAssignment answers a report.
@@ -524,6 +533,60 @@ func (x *GroupRecord) GetHeard() uint64 {
 	return 0
 }
 
+// A Crew is a group that only deals out slots. It has no keys and no hold, and lasts only as long as its workers.
+type Crew struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It has as many slots as group has entries in done, which stay 0.
+	Group         *GroupRecord `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crew) Reset() {
+	*x = Crew{}
+	mi := &file_group_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crew) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crew) ProtoMessage() {}
+
+func (x *Crew) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crew.ProtoReflect.Descriptor instead.
+func (*Crew) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Crew) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Crew) GetGroup() *GroupRecord {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 type FeedSlots_Slot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -535,7 +598,7 @@ type FeedSlots_Slot struct {
 
 func (x *FeedSlots_Slot) Reset() {
 	*x = FeedSlots_Slot{}
-	mi := &file_group_proto_msgTypes[7]
+	mi := &file_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +610,7 @@ func (x *FeedSlots_Slot) String() string {
 func (*FeedSlots_Slot) ProtoMessage() {}
 
 func (x *FeedSlots_Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[7]
+	mi := &file_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +654,7 @@ type GroupRecord_Worker struct {
 
 func (x *GroupRecord_Worker) Reset() {
 	*x = GroupRecord_Worker{}
-	mi := &file_group_proto_msgTypes[8]
+	mi := &file_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +666,7 @@ func (x *GroupRecord_Worker) String() string {
 func (*GroupRecord_Worker) ProtoMessage() {}
 
 func (x *GroupRecord_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[8]
+	mi := &file_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +717,7 @@ const file_group_proto_rawDesc = "" +
 	"\vgroup.proto\x12\frangefeed.v1\"=\n" +
 	"\aKeyPart\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\rR\x05parts\x12\x1c\n" +
-	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xda\x01\n" +
+	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xf7\x01\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\x12\x14\n" +
@@ -663,7 +726,8 @@ const file_group_proto_rawDesc = "" +
 	"\x05yield\x18\x05 \x01(\bR\x05yield\x12\x14\n" +
 	"\x05leave\x18\x06 \x01(\bR\x05leave\x120\n" +
 	"\bkey_part\x18\a \x01(\v2\x15.rangefeed.v1.KeyPartR\akeyPart\x12\x15\n" +
-	"\x06if_new\x18\b \x01(\tR\x05ifNew\"\x9c\x01\n" +
+	"\x06if_new\x18\b \x01(\tR\x05ifNew\x12\x1b\n" +
+	"\tcrew_size\x18\t \x01(\rR\bcrewSize\"\x9c\x01\n" +
 	"\x0fGroupAssignment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05slots\x18\x02 \x01(\v2\x17.rangefeed.v1.FeedSlotsR\x05slots\x12\x14\n" +
@@ -697,7 +761,10 @@ const file_group_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x14\n" +
-	"\x05slots\x18\x04 \x01(\x06R\x05slotsB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\x05slots\x18\x04 \x01(\x06R\x05slots\"K\n" +
+	"\x04Crew\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x05group\x18\x02 \x01(\v2\x19.rangefeed.v1.GroupRecordR\x05groupB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_group_proto_rawDescOnce sync.Once
@@ -711,7 +778,7 @@ func file_group_proto_rawDescGZIP() []byte {
 	return file_group_proto_rawDescData
 }
 
-var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_group_proto_goTypes = []any{
 	(*KeyPart)(nil),               // 0: rangefeed.v1.KeyPart
 	(*GroupReport)(nil),           // 1: rangefeed.v1.GroupReport
@@ -720,22 +787,24 @@ var file_group_proto_goTypes = []any{
 	(*ReportToGroupRequest)(nil),  // 4: rangefeed.v1.ReportToGroupRequest
 	(*ReportToGroupResponse)(nil), // 5: rangefeed.v1.ReportToGroupResponse
 	(*GroupRecord)(nil),           // 6: rangefeed.v1.GroupRecord
-	(*FeedSlots_Slot)(nil),        // 7: rangefeed.v1.FeedSlots.Slot
-	(*GroupRecord_Worker)(nil),    // 8: rangefeed.v1.GroupRecord.Worker
+	(*Crew)(nil),                  // 7: rangefeed.v1.Crew
+	(*FeedSlots_Slot)(nil),        // 8: rangefeed.v1.FeedSlots.Slot
+	(*GroupRecord_Worker)(nil),    // 9: rangefeed.v1.GroupRecord.Worker
 }
 var file_group_proto_depIdxs = []int32{
 	0, // 0: rangefeed.v1.GroupReport.key_part:type_name -> rangefeed.v1.KeyPart
 	3, // 1: rangefeed.v1.GroupAssignment.slots:type_name -> rangefeed.v1.FeedSlots
-	7, // 2: rangefeed.v1.FeedSlots.slots:type_name -> rangefeed.v1.FeedSlots.Slot
+	8, // 2: rangefeed.v1.FeedSlots.slots:type_name -> rangefeed.v1.FeedSlots.Slot
 	0, // 3: rangefeed.v1.FeedSlots.key_part:type_name -> rangefeed.v1.KeyPart
 	1, // 4: rangefeed.v1.ReportToGroupRequest.report:type_name -> rangefeed.v1.GroupReport
 	2, // 5: rangefeed.v1.ReportToGroupResponse.assignment:type_name -> rangefeed.v1.GroupAssignment
-	8, // 6: rangefeed.v1.GroupRecord.workers:type_name -> rangefeed.v1.GroupRecord.Worker
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 6: rangefeed.v1.GroupRecord.workers:type_name -> rangefeed.v1.GroupRecord.Worker
+	6, // 7: rangefeed.v1.Crew.group:type_name -> rangefeed.v1.GroupRecord
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_group_proto_init() }
@@ -750,7 +819,7 @@ func file_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_group_proto_rawDesc), len(file_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

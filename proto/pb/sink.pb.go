@@ -128,6 +128,7 @@ type SinkReport struct {
 	// A hash of where the destination is, which a copy of it does not share, or 0.
 	Place uint32 `protobuf:"fixed32,140,opt,name=place,proto3" json:"place,omitempty"`
 	// Asks only whether a process of the sink is alive. If so, it is refused with the code "sink_alive".
+	// With place, from cluster version 4 on, it asks instead whether a process of any partition is alive at another place.
 	StandsBy bool `protobuf:"varint,200,opt,name=stands_by,json=standsBy,proto3" json:"stands_by,omitempty"`
 	// The longest that the process waits between two reports, or 0 for the usual five seconds.
 	ReportIntervalMs uint32 `protobuf:"varint,201,opt,name=report_interval_ms,json=reportIntervalMs,proto3" json:"report_interval_ms,omitempty"`

@@ -29,7 +29,7 @@ func (s *Server) reportToGroup(ctx context.Context, report *pb.GroupReport, keys
 	if err != nil {
 		return nil, httpapi.BadRequest("%v", err)
 	}
-	if err := node.CheckKeys(ctx, keys); err != nil {
+	if err := node.CheckKeys(ctx, keys); err != nil && report.CrewSize == 0 {
 		return nil, err
 	}
 	// No plain feed has such an owner, so none can read under a group's name.
@@ -44,7 +44,7 @@ func (s *Server) reportToGroup(ctx context.Context, report *pb.GroupReport, keys
 		if s.node.Version.Active() < version.Fourth {
 			return httpapi.Conflict("the cluster has consumer groups once `rangefeed upgrade finalize` has been run")
 		}
-		if report.Epoch == 0 && !report.Leave {
+		if report.Epoch == 0 && !report.Leave && report.CrewSize == 0 {
 			if req.Begin, err = s.beginningOf(ctx, report.Group, begin); err != nil {
 				return err
 			}

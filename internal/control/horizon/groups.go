@@ -40,19 +40,24 @@ var ErrGroupLimit = errors.New("over the limit")
 
 // Report applies a worker's report, and returns its assignment, which has no epoch if the group is full. Joining a group that is below the horizon gives a *timestamp.TooOldError.
 func Report(r *pb.HorizonRecord, req *pb.ReportToGroupRequest, now timestamp.TS) (*pb.GroupAssignment, error) {
-	report := req.Report
+	if req.Report.CrewSize > 0 {
+		return reportToCrew(r, req.Report, now)
+	}
 	h, err := admitWorker(r, req)
 	if err != nil {
 		return nil, err
 	}
-	g := group{h, h.Group}
+	return group{h, h.Group}.report(req.Report, now), nil
+}
+
+func (g group) report(report *pb.GroupReport, now timestamp.TS) *pb.GroupAssignment {
 	w := g.find(report.Worker)
 	// Any other report is late, or the answer to the last was lost. It still shows that the worker lives, since its answer renews the lease.
 	current := w != nil && w.Epoch == report.Epoch
 	leaves, yields := w != nil && report.Leave, current && report.Yield
 	if w == nil && (report.Leave || len(g.Workers) >= maxWorkers && now.Sub(timestamp.TS(g.Heard)) < recordEvery) ||
 		w != nil && !leaves && !yields && now.Sub(timestamp.TS(w.Heard)) < recordEvery {
-		return g.assignment(w, report.KeyPart), nil
+		return g.assignment(w, report.KeyPart)
 	}
 	g.passTime(w, now)
 	if current {
@@ -70,7 +75,7 @@ func Report(r *pb.HorizonRecord, req *pb.ReportToGroupRequest, now timestamp.TS)
 	case yields:
 		g.reassign(w, now)
 	}
-	return g.assignment(w, report.KeyPart), nil
+	return g.assignment(w, report.KeyPart)
 }
 
 // admitWorker returns the group's hold, which it creates or makes a group's if need be.
@@ -182,8 +187,8 @@ func (g group) noteDone(w *worker, done uint64) {
 
 // share returns how many slots w should have. Any that are left over go to the workers that joined first, which mostly have them already.
 func (g group) share(w *worker) int {
-	share := pb.GroupSlots / len(g.Workers)
-	if slices.Index(g.Workers, w) < pb.GroupSlots%len(g.Workers) {
+	share := len(g.Done) / len(g.Workers)
+	if slices.Index(g.Workers, w) < len(g.Done)%len(g.Workers) {
 		share++
 	}
 	return share
@@ -191,7 +196,7 @@ func (g group) share(w *worker) int {
 
 // due returns the slots that w would have if it yielded now.
 func (g group) due(w *worker) uint64 {
-	free := ^uint64(0)
+	free := ^uint64(0) >> (pb.GroupSlots - len(g.Done))
 	for _, other := range g.Workers {
 		free &^= other.Slots
 	}

@@ -57,11 +57,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	}
 	last := old.GetReport()
 	if report.StandsBy {
-		interval := cmp.Or(time.Duration(last.GetReportIntervalMs())*time.Millisecond, pb.SinkReportInterval)
-		if last.Alive() && now.Sub(timestamp.TS(old.GetHeard())) < interval+reportGrace {
-			return pb.ErrSinkAlive
-		}
-		return nil
+		return checkVacant(r, report, now)
 	}
 	if report.Destination != "" && slices.ContainsFunc(r.Sinks, func(e *pb.SinkEntry) bool { return collide(e.Report, report) }) {
 		return ErrNameTaken
@@ -134,6 +130,21 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		r.Sinks[i] = entry
 	} else {
 		r.Sinks = slices.Insert(r.Sinks, i, entry)
+	}
+	return nil
+}
+
+// checkVacant answers a question that stands by.
+func checkVacant(r *pb.SinksRecord, question *pb.SinkReport, now timestamp.TS) error {
+	for _, e := range r.Sinks {
+		meant := e.Report.Name == question.Name
+		if question.Place != 0 {
+			meant = familyOf(e.Report.Name) == familyOf(question.Name) && e.Report.Place != 0 && e.Report.Place != question.Place
+		}
+		interval := cmp.Or(time.Duration(e.Report.ReportIntervalMs)*time.Millisecond, pb.SinkReportInterval)
+		if meant && e.Report.Alive() && now.Sub(timestamp.TS(e.Heard)) < interval+reportGrace {
+			return pb.ErrSinkAlive
+		}
 	}
 	return nil
 }

@@ -96,7 +96,18 @@ func Parse(text []byte) (*Set, error) {
 	if len(all) == 0 || len(all) > maxTables {
 		return nil, fmt.Errorf("the file has %d tables, and must have 1 to %d; `rangefeed tables propose` writes one from your data", len(all), maxTables)
 	}
-	return newSet(all), nil
+	set := newSet(all)
+	set.text = text
+	return set, nil
+}
+
+// Fresh returns a Set that Parse has made, as it was then. The two share nothing.
+func (s *Set) Fresh() *Set {
+	fresh, err := Parse(s.text)
+	if err != nil {
+		panic(err)
+	}
+	return fresh
 }
 
 // A lineError is an error that already names its place in the file.

@@ -34,6 +34,7 @@ type Set struct {
 
 	// families has the tables that share each outermost prefix, all in the order of Compare.
 	families [][]*Table
+	text     []byte // Of the file, if there is one.
 }
 
 // A Table is the keys that match a pattern, or all keys with a prefix.

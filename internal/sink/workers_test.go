@@ -26,7 +26,7 @@ func (f *vacancyFeed) ReportSink(context.Context, client.SinkReport) (err error)
 func TestAStandbyWaitsOutALateReport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		feed := &vacancyFeed{answers: "aa....a..a....."}
-		if wasAlive, err := awaitVacancy(t.Context(), feed, testConfig()); err != nil || !wasAlive || feed.answers != "" {
+		if wasAlive, err := awaitVacancy(t.Context(), feed, testConfig(), standbyLooks); err != nil || !wasAlive || feed.answers != "" {
 			t.Errorf("the wait ended with %v, before the answers %q", err, feed.answers)
 		}
 	})
