@@ -109,8 +109,7 @@ func (cfg Config) ofPartition(i int) Config {
 func (p *process) work(ctx context.Context, member crew, cfg Config) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	held, began := map[int]context.CancelFunc{}, time.Now()
-	// A partition that comes back waits for its last turn to end.
-	inTurn := make([]sync.Mutex, cfg.Keys.Partition.Of)
+	ended := map[int]chan struct{}{} // A partition that comes back waits for its last turn to end.
 	var turns sync.WaitGroup
 	defer func() {
 		fail(nil)
@@ -137,10 +136,13 @@ func (p *process) work(ctx context.Context, member crew, cfg Config) error {
 				continue
 			}
 			holding, end := context.WithCancel(ctx)
-			held[i] = end
+			last, next := ended[i], make(chan struct{})
+			held[i], ended[i] = end, next
 			turns.Go(func() {
-				inTurn[i].Lock()
-				defer inTurn[i].Unlock()
+				defer close(next)
+				if last != nil {
+					<-last
+				}
 				own := cfg.ofPartition(i)
 				defer own.metrics.unregister()
 				own.relieves = time.Since(began) > freshWorker
