@@ -126,6 +126,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [kafka-avro](kafka-avro.md): the shape of Avro records, and what an envelope costs.
 - [kafka-one-writer](kafka-one-writer.md): why each partition of a topic has one writer, and what becomes of the topics that had several.
 - [kafka-column-types](kafka-column-types.md): a record of the columns by topic, and a new topic in place of two flags.
+- [sharing-a-sinks-partitions](sharing-a-sinks-partitions.md): how the workers of a sink deal out its partitions.
 - [standby-sinks](standby-sinks.md): how a second copy of a sink knows when to take over.
 - [iceberg](iceberg.md): why a log and not the catalog decides a commit, how tables are compacted, and what a change costs.
 - [iceberg-readers](iceberg-readers.md): why deletes are matched by a column of text, and how existing tables and their tags are rewritten.

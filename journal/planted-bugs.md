@@ -372,3 +372,19 @@ These were run against the tests of the join only, and not against the simulatio
 | `join-takes-lost-frame` | A part in a frame that was lost is missing | `TestRandomJoinStaysCompleteWithinLittleMemory` |
 | `join-mixes-timelines` | The join reads only its own timeline's batches | `TestTheJoinDeliversTheStampedPartBeforeItsStoreDoes` |
 | `join-resolves-before-arrivals` | The join hears of a span's changes before it hears how far that is resolved | `TestTheJoinHearsOfASpansChangesBeforeItHearsHowFarThatIsResolved` |
+
+## A sink's workers
+
+Each was planted against [the model of the hand-over](sharing-a-sinks-partitions.md) alone.
+
+| Bug | The rule that it undoes | The test that caught it |
+|---|---|---|
+| `turn-begins-beside-another` | A turn at a partition begins only while no other instance of it reports | `TestWorkersHandPartitionsOver` |
+| `fenced-turn-ends-worker` | A worker whose turn is fenced waits for the next | `TestWorkersHandPartitionsOver` |
+| `worker-keeps-lost-partition` | A worker ends its turn at a partition that it no longer has | `TestWorkersHandPartitionsOver` |
+| `worker-restarts-kept-partition` | A worker leaves alone the partitions that it keeps | `TestWorkersHandPartitionsOver` |
+| `worker-never-yields` | A worker yields when its crew asks it to | `TestWorkersHandPartitionsOver` |
+| `worker-ends-unannounced` | A worker that ends leaves its crew | `TestWorkersHandPartitionsOver` |
+| `worker-ignores-place` | A worker claims nothing while the sink's others write to another place | `TestWorkersHandPartitionsOver` |
+| `crew-deals-all-slots` | A crew deals only as many slots as it has | `TestWorkersHandPartitionsOver` |
+| `fenced-instance-claims-again` | An instance that has lost its partition does not take it back | `TestWorkersHandPartitionsOver` |

@@ -1,0 +1,36 @@
+# Sharing a sink's partitions among workers
+
+## The problem
+
+A sink scaled only by `--partition I/N`, with each process placed by hand, and a standby for each. Billing with eight partitions was sixteen different command lines.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A worker reads its group's 64 slots in one feed, and the destination stores a checkpoint for each slot | Rejected unbuilt. Every destination's progress, fence, dead letters and discards are by partition. All would have had to change, billing's too |
+| One partition for each of a group's 64 slots | Rejected. One worker would hold 64 connections, and no existing destination has 64 |
+| An ordinary group, in which partition I goes with slot I × 64/N | Rejected. A worker's slots are not adjacent, so the shares would be uneven. The group's hold would also pin history after the sink had gone back to fixed partitions |
+| Workers stand by for any vacant partition, with no group | Rejected. Nobody would know how many workers there are, so none would give a partition up |
+| **A crew: a group of N slots with no hold, whose slots are whole partitions** | Chosen |
+
+## The design
+
+A crew runs the groups' own code for dealing slots. A worker takes *turns* at its partitions, and a turn is the instance that a process has always been.
+So no format changed, and no answer rests on the crew: the destination fences as at any start. `--standby` is the same loop, for one partition and with no crew.
+
+**The epoch is not the fence.** We first meant to store it as the instance's start. But a worker must also take a partition back within one epoch, after a copy with `--until` has run, and that needs a later timestamp.
+A fresh timestamp orders all cases. A worker that wakes from a pause can at worst fence the rightful owner once, and both then wait for a vacancy.
+
+**A worker yields before it stops anything.** A group's worker stops all its slots, yields, and begins again. Here that would reconnect every partition whenever one moves.
+So the worker yields at once, and ends only the turns that it has lost. The next owner waits for that turn's last report.
+
+**A copy of the destination was a new danger.** A hand-over looks like a stopped sink, and a copy that starts then looks like a restore. A worker pointed at staging would have taken some partitions for good, and no period would have closed in either database.
+A worker now asks whether any partition is alive at another place, before its first claim and again after it.
+
+**Sharing is not the default.** Without `--partitions`, a second copy still takes over. The manual has always rolled out an edit that way.
+
+## The model
+
+`TestWorkersHandPartitionsOver` runs whole workers against control's own rules, in simulated time, through starts, stops, kills, pauses, copies that are no workers, and strangers.
+It catches [nine planted bugs](planted-bugs.md#a-sinks-workers).
