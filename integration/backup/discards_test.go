@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,13 +22,14 @@ type billing struct {
 	t         *testing.T
 	url, file string
 	server    *pgx.Conn
+	flags     []string
 }
 
-func startBilling(s *site, t *testing.T) billing {
+func startBilling(s *site, t *testing.T, flags ...string) billing {
 	postgres := outside.StartPostgres(t)
 	server, err := pgx.Connect(t.Context(), postgres.URL)
 	must(t, err)
-	b := billing{t, postgres.URL[:len(postgres.URL)-len("postgres")], filepath.Join(t.TempDir(), "tables.yaml"), server}
+	b := billing{t, postgres.URL[:len(postgres.URL)-len("postgres")], filepath.Join(t.TempDir(), "tables.yaml"), server, flags}
 	b.declare("decimal(4,2)")
 	b.exec(`CREATE DATABASE live`)
 	s.begin("kv", "put", "invoice/1", `{"amount":10}`).succeeds()
@@ -49,8 +51,11 @@ func (b billing) declare(amount string) {
 
 // run goes on until the present period has closed.
 func (b billing) run(s *site, database string, more ...string) *command {
-	return s.begin(append([]string{"sink", "postgres", "--name", "billing", "--url", b.url + database, "--tables", b.file,
-		"--history", "--period", "1s", "--until", s.now().Add(time.Second).String()}, more...)...)
+	return s.begin(slices.Concat(b.args(database), []string{"--until", s.now().Add(time.Second).String()}, more)...)
+}
+
+func (b billing) args(database string) []string {
+	return append([]string{"sink", "postgres", "--name", "billing", "--url", b.url + database, "--tables", b.file, "--history", "--period", "1s"}, b.flags...)
 }
 
 func (b billing) wantCount(database, of string, want int) {

@@ -282,7 +282,9 @@ func (r *reporter) repeat(ctx context.Context) {
 		}
 		failing = err != nil
 		wait(ctx, minReportPause, nil)
-		wait(ctx, cmp.Or(r.cfg.reportInterval, client.SinkReportInterval)-minReportPause, r.changed)
+		if !r.cfg.reportsEarly {
+			wait(ctx, cmp.Or(r.cfg.reportInterval, client.SinkReportInterval)-minReportPause, r.changed)
+		}
 	}
 }
 

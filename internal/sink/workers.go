@@ -29,6 +29,8 @@ const (
 	// One answer would not do: after an outage of the cluster, the running copy needs a moment to report again.
 	standbyPause = 250 * time.Millisecond
 	standbyLooks = 5
+	// placePatience is longer than the cluster takes a worker that has been killed to be alive at its place.
+	placePatience = 5 * time.Second
 	// freshWorker is how long after its start a worker's tables file counts as the user's latest word.
 	freshWorker = 30 * time.Second
 )
@@ -70,6 +72,7 @@ func StandBy(ctx context.Context, c *client.Client, open Opener, cfg Config) (er
 func Share(ctx context.Context, c *client.Client, open Opener, cfg Config, partitions int) (err error) {
 	p := newProcess(c, open)
 	if cfg.Keys.Partition.Of = uint32(partitions); cfg.Until != nil {
+		cfg.reportsEarly = true
 		all, ctx := errgroup.WithContext(ctx)
 		for i := range partitions {
 			all.Go(func() error { return p.turn(ctx, cfg.ofPartition(i)) })
@@ -192,11 +195,14 @@ func (p *process) turn(ctx context.Context, cfg Config) error {
 
 // awaitVacancy also reports whether it has found a copy alive.
 func awaitVacancy(ctx context.Context, feed Feed, cfg Config, looks int) (wasAlive bool, _ error) {
-	for vacant := 0; ; {
+	for vacant, alive := 0, 0; ; {
 		switch err := askIfAlive(ctx, feed, cfg, 0); {
 		case hasCode(err, client.SinkAlive):
 			if !wasAlive {
 				cfg.Log.Info("another copy is alive")
+			}
+			if alive++; alive == standbyLooks { // This is no hand-over.
+				looks = standbyLooks
 			}
 			vacant, wasAlive = 0, true
 		case err == nil, isNameTaken(err): // Run explains the latter.
@@ -237,9 +243,13 @@ func (w *worker) checkPlace(ctx context.Context, r *reporter, claimed bool) erro
 			return err
 		}
 	}
-	err := askIfAlive(ctx, r.feed, r.cfg, r.current().Place)
-	if hasCode(err, client.SinkAlive) {
-		return Fatal(errOtherPlace)
+	ask := func() error { return askIfAlive(ctx, r.feed, r.cfg, r.current().Place) }
+	err := ask()
+	for began := time.Now(); hasCode(err, client.SinkAlive); err = ask() {
+		if time.Since(began) > placePatience {
+			return Fatal(errOtherPlace)
+		}
+		wait(ctx, standbyPause, nil)
 	}
 	if claimed && err == nil {
 		w.placed.Store(true)

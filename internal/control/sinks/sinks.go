@@ -38,6 +38,8 @@ const (
 	silentAfter = 6 * pb.SinkReportInterval
 	// reportGrace is how late a report may be before a standby hears that it is missing.
 	reportGrace = 500 * time.Millisecond
+	// placeGrace is the same for a question about places, where a wrong "no" does more harm.
+	placeGrace = 3 * time.Second
 )
 
 // ErrNameTaken refuses a second destination under one name. The two would share
@@ -137,12 +139,13 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 // checkVacant answers a question that stands by.
 func checkVacant(r *pb.SinksRecord, question *pb.SinkReport, now timestamp.TS) error {
 	for _, e := range r.Sinks {
-		meant := e.Report.Name == question.Name
+		meant, grace := e.Report.Name == question.Name, reportGrace
 		if question.Place != 0 {
+			grace = placeGrace
 			meant = familyOf(e.Report.Name) == familyOf(question.Name) && e.Report.Place != 0 && e.Report.Place != question.Place
 		}
 		interval := cmp.Or(time.Duration(e.Report.ReportIntervalMs)*time.Millisecond, pb.SinkReportInterval)
-		if meant && e.Report.Alive() && now.Sub(timestamp.TS(e.Heard)) < interval+reportGrace {
+		if meant && e.Report.Alive() && now.Sub(timestamp.TS(e.Heard)) < interval+grace {
 			return pb.ErrSinkAlive
 		}
 	}
