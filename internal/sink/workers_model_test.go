@@ -320,7 +320,9 @@ func (w *workersWorld) step(random *rand.Rand, workers []*modelProcess) (_ []*mo
 	switch choice := random.IntN(7); {
 	case choice == 0 && len(others) > 0:
 		one.stop()
-		<-one.ended
+		if err := <-one.ended; !errors.Is(err, context.Canceled) {
+			w.Errorf("a worker that was stopped has ended with %v", err)
+		}
 		time.Sleep(2500 * time.Millisecond)
 		w.census("a worker has left, and no lease has run out")
 		return others, "a stop", true
