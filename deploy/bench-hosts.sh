@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One benchmark on many machines. Run it on every host with the same arguments but for --me.
-# docs/bench-hosts.md explains the run, and docs/benchmarks.md its figures.
+# internal/lab/bench/hosts.md explains the run, and the README beside it its figures.
 set -euo pipefail
 
 usage() {

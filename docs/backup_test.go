@@ -16,7 +16,7 @@ import (
 
 func TestABackupThatIsTakenAsThePageSaysCanBeRestoredAndTheRestoreUndone(t *testing.T) {
 	t.Parallel()
-	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(read(t, "backup.md"), -1)
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(read(t, "copied-directories.md"), -1)
 	if len(blocks) != 4 {
 		t.Fatalf("the page has %d blocks of commands, and this test knows four", len(blocks))
 	}

@@ -31,8 +31,9 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
+// The README points to the demo, whose output is on the page about testing.
 func TestTheCommandsOfTheREADMEPrintWhatItShows(t *testing.T) {
-	follow(t, read(t, "../README.md"), nil)
+	follow(t, read(t, "../README.md")+read(t, "testing.md"), nil)
 }
 
 func TestTheCommandsOfTheTutorialPrintWhatItShows(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 // A first pass while the cluster runs keeps the stop short. The second must then bring logs that have been written in place.
 func TestABackupThatRsyncKeepsUpAsThePageSaysHasTheLastCommit(t *testing.T) {
 	t.Parallel()
-	page, err := os.ReadFile(outside.Root("docs", "backup.md"))
+	page, err := os.ReadFile(outside.Root("docs", "copied-directories.md"))
 	must(t, err)
 	flags := regexp.MustCompile(`--\w+`).FindAllString(regexp.MustCompile("`rsync` keeps up needs [^,]*").FindString(string(page)), -1)
 	l, backups := startLabOf(t, cluster.Config{Captures: 1}), t.TempDir()

@@ -199,5 +199,6 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [test-tiers](test-tiers.md): the quick tier, the order of CI, and expected failures that name their symptom.
 - [writing-each-thing-once](writing-each-thing-once.md): one route cache, hedger, frame parser, memory account and throttle, and why lines rose.
 - [changes-up-to-ee6a5eae](changes-up-to-ee6a5eae.md): the changelog before the first release.
+- [the-manual](the-manual.md): sorting the manual's facts by who needs them, and [the figures that left it](figures-at-the-rewrite.md).
 - [known-issues](known-issues.md): the figures behind the known issues.
 - [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.

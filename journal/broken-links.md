@@ -64,5 +64,5 @@ A control node at one end of the link counts the far rack's ranges as leaderless
 ## Still open
 
 - An oracle that hears a store and cannot dial it stays the oracle. The feed goes on, and `status` names the store, but the ranges that it leads are not split or moved.
-- A capture node needs control's majority, and one that merges shards needs the other shards. No store relays for either, so [the layout](../docs/failures.md#a-broken-link) must allow for that.
+- A capture node needs control's majority, and one that merges shards needs the other shards. No store relays for either, so [the layout](../docs/guarantees.md#what-each-failure-does) must allow for that.
 - None of this has run on hundreds of stores.

@@ -2,7 +2,7 @@
 
 This was the changelog until `ee6a5eae`, with one entry for each fix, newest first. Its entries have the steps for a cluster or a sink that comes from `f9a35a2`.
 
-**A stopped cluster of `f9a35a2` [can be upgraded in place](../docs/backup.md#upgrade), and no earlier build's can.** The protocols between nodes have changed, and the data directories of all three roles have format 4. An older one is refused, and left as it is.
+**A stopped cluster of `f9a35a2` [can be upgraded in place](../docs/upgrade.md#upgrade-a-cluster-below-version-3), and no earlier build's can.** The protocols between nodes have changed, and the data directories of all three roles have format 4. An older one is refused, and left as it is.
 A capture node's is only a cache, and can be emptied.
 
 **[What the fixes cost](past-runs.md#what-the-fixes-cost),** as medians of three alternating runs of `3b47792` and `e01bc32`. At the reference load, lag and CPU changed by less than the runs' spread.
@@ -15,7 +15,7 @@ With the later fixes only the reference load was measured again, and it took 4% 
   Every start now reads those records, and all that the sink's other partitions have written since its last commit. A commit reads them too if a connection has ended since the one before. Existing topics are covered, partition by partition, from the next record that the sink writes there.
   A compacted topic is refused too if another producer has replaced one of those records.
 - **A control node ends if etcd fails to open its log's directory at a start,** where it gave up sound data and rejoined.
-- **A range refuses new values unless a quorum of its stores is up and has room,** where a leader with a larger disk filled both of its followers for good. The refusal is `retryable`: free some space, or add stores. The protocols between nodes have new numbers, so [stop all nodes to upgrade](../docs/backup.md#upgrade).
+- **A range refuses new values unless a quorum of its stores is up and has room,** where a leader with a larger disk filled both of its followers for good. The refusal is `retryable`: free some space, or add stores. The protocols between nodes have new numbers, so [stop all nodes to upgrade](../docs/upgrade.md#upgrade-a-cluster-below-version-3).
 - **A PostgreSQL sink with `--history` refuses `--drop TABLE` while a partition that has not been upgraded has letters for an added table,** which left no way to start either. Start that partition once first.
 - **The log says `discarding a refused change` only once that is committed,** so a restore that repeats those lines takes out no version that has counted. The value is in an earlier line.
 - **Dead letters that have come to fit no longer stop their own table's load.** A load that has no room for another letter replays them first.
@@ -68,7 +68,7 @@ With the later fixes only the reference load was measured again, and it took 4% 
 - **`client/kv` also gives up the rollbacks that pile up beside a range with no store up.** They could keep two cores busy for minutes. Their locks stay until they expire.
 - **A scan is not stopped by a locked empty value beyond its page, and a store asks the primary of a lock from below the horizon in its reader's place.** A read that was already waiting for that lock when the horizon passed it [can still fail](bugs/a-fresh-read-failed-at-a-lock-from-below-the-horizon.md).
 - **`--accept-old-stores` waits for `rangefeed store accept-old`,** so flags that are left over give nothing up after a restore. Control then admits no node until it is restarted without them, and says so. A later disk of `f9a35a2` no longer passes for old.
-- **Control's old disks stop when a store of the later history comes, however long they have run.** If that store is the stray one, [`--abandon-timeline`](../docs/backup.md#control-says-that-its-disks-were-set-back) lifts the stop.
+- **Control's old disks stop when a store of the later history comes, however long they have run.** If that store is the stray one, [`--abandon-timeline`](../docs/copied-directories.md#if-directories-of-different-ages-were-mixed) lifts the stop.
 - **A request that is delayed through a restore cannot bring back a consumer that was deleted since.** After a restart of the cluster, counts of deletions are large numbers.
 - **A Go client behind a proxy leaves a paused node within seconds.** A position of over 2 KiB of prefixes is checked however long that takes, and though its consumer may no longer read them. Its `history` can now have 3,600 characters.
 - **A store whose table, manifest or log has a broken inode counts as damaged,** and a power cut no longer leaves a removed replica's keys for good. A lone control node's upgraded directory is refused by the earlier release. `rangefeed clock confirm` waits for up to 30 s for control to start.
@@ -126,9 +126,9 @@ With the later fixes only the reference load was measured again, and it took 4% 
 - **A drain outlasts a change of address, `store lost` and a new id.** Such a store used to become active again. Use `store undrain` to have it hold replicas.
 - **An audit leaves a node that is cut off from a store, or paused.** No billing period closed beside such a capture node. The node now answers 503 after three seconds if another would do better, and the count begins again there.
 - **`bench` ignores `RANGEFEED_CONTROL`.** It used to overwrite keys in the cluster that was exported for other verbs. Give `--control` to drive an existing one. The nodes of a local cluster ignore `RANGEFEED_CERTS`, with which it never became ready.
-- **Nodes of this build and of `f9a35a2` refuse each other, and say so.** Stop all nodes, and start all on the new build. The earlier one refuses directories that this one has served from, so [back up first](../docs/backup.md).
+- **Nodes of this build and of `f9a35a2` refuse each other, and say so.** Stop all nodes, and start all on the new build. The earlier one refuses directories that this one has served from, so [back up first](../docs/copied-directories.md).
 - **No disk from another history is let in.** One directory from before a restore could overwrite control's records, give wrong reads, or condemn sound disks, and a backup that was unpacked over the old files went unnoticed.
-  [The new page on backups](../docs/backup.md) has the procedure, and the way forward from each mixture that is refused. A store's start takes one more sync and one more write of the roster, which holds 7% fewer stores.
+  [The new page on backups](../docs/copied-directories.md) has the procedure, and the way forward from each mixture that is refused. A store's start takes one more sync and one more write of the roster, which holds 7% fewer stores.
 - **A store that has joined control's old disks no longer stops the latest for good.** Where it still stops them, `rangefeed control --abandon-timeline` lifts that. `--accept-old-stores` admits stores' old disks if no others are left.
 - **A restore of the stores alone is noticed by every control node, and control forgets its ranges.** Nothing is settled while the oracle hears no quorum of some range, so history is kept for longer meanwhile.
   A range whose stores are all down loses its name at a new timeline, unless the oracle has recorded it. The latest disks check a position that a restored copy has handed out.
@@ -136,7 +136,7 @@ With the later fixes only the reference load was measured again, and it took 4% 
 - **A node checks its data before it writes to it.** A damaged manifest no longer makes a store delete its tables, and a lone control node no longer erases a log that has a gap. A store's start reads its log twice.
   A store leaves another cluster's damaged data alone, and no longer ends when it drops a replica that it cannot read. A control node that is given a peer's `etcd/` rejoins as itself, and one whose disk has filled no longer calls itself damaged.
 - **A control node is removed only on fresh proof,** so a late request, a copy or a wrong `--peer-advertise` can no longer end the cluster. A node that starts now waits until its peers can dial it at its peer address, and says so.
-- **`ready` and `3 up` come from answers that follow the question,** and take in racks, replicas that are behind, cut off or damaged, and control's links and addresses. Together they are [the one check](../docs/runbook.md#when-a-disk-may-be-emptied) before a planned step, and `/healthz` is none.
+- **`ready` and `3 up` come from answers that follow the question,** and take in racks, replicas that are behind, cut off or damaged, and control's links and addresses. Together they are [the one check](../docs/operating.md#replace-a-disk) before a planned step, and `/healthz` is none.
   They come true later than they did, and `status` can take a second or two just after a node falls silent. The status has new fields that say why, and there are the metrics `rangefeed_control_ready` and `rangefeed_control_ranges_sharing_racks`. A control node that is not serving exports no count of leaderless or under-replicated ranges, which silenced their alerts.
 - **The oracle no longer counts its own answers.** Control nodes that all share one `--advertise` hand out no timestamps, and `status` says why: give each its own. Any node refuses `--advertise 0.0.0.0:PORT`: name its address, or leave the flag out.
 - **No outage of control, the stores or capture uses up a hold,** so history is kept for that much longer. **`gc` without `--force`** can no longer pass the retention or a hold. A hold at 0 ages from the founding, where it lapsed at once.
@@ -166,7 +166,7 @@ With the later fixes only the reference load was measured again, and it took 4% 
   The error for a period that dead letters hold open names a key only to a role that may read the letters.
 - **A tables file follows YAML aliases, and a second document in it is refused.** A destination that was loaded from a misread alias refuses the file; write out the definition that its error gives.
 - **Stores refuse writes from Python's `tikv-client` and the Rust crate, and the Java client's own scans,** which can be silently wrong. Such programs stop at the upgrade, with a message.
-  Write with the new `rangefeed.writer` (`pip install './python[writer]'`), and scan with `examples/java/Transaction.java`. `--allow-unsafe-clients`, on the stores or on `up`, lifts the refusals. [The clients' page](../docs/clients.md) names the releases.
+  Write with the new `rangefeed.writer` (`pip install './python[writer]'`), and scan with `examples/java/Transaction.java`. `--allow-unsafe-clients`, on the stores or on `up`, lifts the refusals. [The clients' page](../docs/writing.md) names the releases.
 - **A commit succeeds only at the timestamp that it names, and is called aborted only on proof.** More commits have an unknown outcome, which no longer fails the other requests of a Go client.
   The secondaries of TiKV's Java and Python clients now wait some 20 ms for their primary's word.
 - **No read succeeds short.** Java and Python get an error for a refused scan or batch get, and a scan that does not begin in its range is refused. A reverse scan needs an upper bound once there are two ranges.

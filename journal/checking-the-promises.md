@@ -77,9 +77,9 @@ Nor do they cover dead letters, edits of the tables file, Debezium's envelope, S
 
 **What the documents have weakened since `f9a35a2`.** The table of promises in the guarantees is unchanged, but these things around it are narrower:
 
-- TiKV's Python client could write, and [is now refused](../docs/clients.md). So are the Java client's own scans and deletes, a reverse scan without a bound from Go, and a reply of over 192 MiB.
+- TiKV's Python client could write, and [is now refused](../docs/writing.md). So are the Java client's own scans and deletes, a reverse scan without a bound from Go, and a reply of over 192 MiB.
 - A live transaction now aborts if a timeline begins while it still has keys to lock. A crowded store also refuses one whose primary's range does not answer.
-- Copies of a running cluster could be taken in any order, and now come up only if control's is the last, by half a second at most. Two more cases of a transaction that is open across a restore [cannot be detected](../docs/guarantees.md#one-history), and one of them can commit in part.
+- Copies of a running cluster could be taken in any order, and now come up only if control's is the last, by half a second at most. Two more cases of a transaction that is open across a restore [cannot be detected](../internal/timeline/doc.go), and one of them can commit in part.
 - A consumer's name now belongs to one sink or one set of keys.
 - Adding partitions to a topic now stops the Kafka sink, PostgreSQL refuses a foreign key between its tables with `--dead-letter`, and OpenSearch refuses more values.
 - Recovery has new exceptions: three control nodes that restart while two are cut off from each other, one directory from a history that was given up, and a store whose disk has no byte left.
@@ -293,6 +293,6 @@ Their trials found [two control nodes on each other's directories](bugs/two-cont
 
 - A sink's memory peaked at 149 to 282 MiB for one transaction of 450 MB.
 - A writer with its own certificate made 7,380 calls on others' locks, and tore nothing. Clocks leapt a month either way, and fourteen stores lost racks.
-- Bits were flipped on two stores of one range at once. In four of five rounds nothing was lost. In the fifth, neither could start, [so each retired its data](../docs/runbook.md#retired-data), and the checkpoint stopped.
+- Bits were flipped on two stores of one range at once. In four of five rounds nothing was lost. In the fifth, neither could start, [so each retired its data](../docs/operating.md#free-the-space-of-retired-data), and the checkpoint stopped.
 - A peer's backup in place of a store's disk stopped the checkpoint in one of four rounds, as a store that is lost while another restarts does.
 - With a `--max-range-size` of 4 MiB, emptied ranges did not merge. They must be under a 32nd of it together, and a store reports a size only once it has changed by 256 KiB. That has since been [fixed](bugs/small-emptied-ranges-did-not-merge.md).

@@ -6,7 +6,7 @@ number of streams. An empty mutation takes two bytes on the wire and about a hun
 to stop reading a stream that was too far ahead, made an overload worse: the commits that release locks were stuck in
 the socket behind the prewrites that take them.
 
-The limits are in [deploy.md](../docs/deploy.md#what-clients-can-make-a-store-hold). Only the design below was built.
+The limits are in [deploy.md](../internal/memaccount/doc.go). Only the design below was built.
 The alternatives were ruled out by argument, and have no figures.
 
 ## Requests: skip, rather than wait

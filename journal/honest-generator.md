@@ -4,7 +4,7 @@
 outstanding, a brake that no user's client has, and its Zipf law had a flat head, so that no key was hot.
 
 **Choice.** The brake is gone, and the reference load is otherwise as it was. The harsh clients are scenarios of their own
-([docs/benchmarks.md](../docs/bench-scenarios.md#harsh-clients)). These decisions shape their figures.
+([docs/benchmarks.md](../internal/lab/bench/scenarios.md#harsh-clients)). These decisions shape their figures.
 
 - **Back-off is copied from client-go's source.** We had assumed that it honours `backoff_ms`. It does not: after
   `ServerIsBusy` it sleeps 1 to 2 s, doubling to 10 s, whatever the store suggests.

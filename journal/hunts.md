@@ -74,7 +74,7 @@ Each tester read a change that somebody else had written, attacked it, checked t
 - **Readers with `before` and `--disk 8MiB`** had once not caught up a minute after a load. We could not repeat that. Under faults and with values of up to 4 MiB, all of 206 feeds ended, and were right.
   Three readers that began 685 MiB behind took 33 s, and without `before` they took 18 s for 830 MiB. So it was probably [the cramped capture node](bugs/a-cramped-capture-node-keeps-its-readers-waiting.md).
 - **The Python reader's pause of 14 s behind a proxy** fits three bad connections in a row, since it waits for 2, 4 and 8 s so that a stuck cluster is not flooded. Under repeated cuts and pauses its longest pause was 10 s, and it missed nothing.
-- **An HTTP feed waits while two shards are cut off from each other,** with heartbeats, because one node must merge it. [The API's page](../docs/api.md#shards) now says so.
+- **An HTTP feed waits while two shards are cut off from each other,** with heartbeats, because one node must merge it. [The API's page](../docs/deploy.md#size-control-and-capture) now says so.
 
 ## Leads
 

@@ -11,7 +11,7 @@ back at their commit, and each arriving snapshot reserved a share of that memory
   tiny keys would gain nothing. Not built.
 - *A limit for each transaction alone.* A client would then run a hundred of them.
 - *A limit for each store alone.* One client could fill it and stop everyone, and a transaction that can never fit would be told to try again.
-- **Both, with a reserve.** [The guarantees](../docs/guarantees.md#how-large-a-transaction-may-be) have the numbers. A store cannot see a whole transaction, so that limit is for each range.
+- **Both, with a reserve.** [The guarantees](../docs/writing.md#how-large-a-transaction-may-be) have the numbers. A store cannot see a whole transaction, so that limit is for each range.
 
 The old limit also refused the largest holders first, and then whole ranges. But a client gets past any rule about transactions by making them smaller,
 until they look like everyone else's. So the reserve is shared out by connection. Only locks taken while the store is full are counted, so that a program

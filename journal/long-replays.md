@@ -89,7 +89,7 @@ disks must also write and read 350 MB/s between them for five times the live rat
 
 ## Whole clusters
 
-Each is one run on 32 cores that ran nothing else, with a clean history. They are shorter than the real thing. [The one stall of ten minutes](../docs/failures.md) that we ran later tripled the others' lag.
+Each is one run on 32 cores that ran nothing else, with a clean history. They are shorter than the real thing. [The one stall of ten minutes](../docs/guarantees.md#what-each-failure-does) that we ran later tripled the others' lag.
 The first two rows are from before spools were shared and runs were listed newest first.
 
 | | Times the live rate | Others' p99 lag, ms: before, meanwhile | Commit p99, ms | Stores' cores | Largest store, MiB | Capture, MiB of 512 |

@@ -80,7 +80,7 @@ control what it remembers. If it did, a capture directory that was not restored 
 
 ## What cannot be detected
 
-In each of these, a cluster that was restored and one that was not look the same to the node that has to answer. [The guarantees](../docs/guarantees.md#one-history) list the same.
+In each of these, a cluster that was restored and one that was not look the same to the node that has to answer. [The guarantees](../internal/timeline/doc.go) list the same.
 A position whose evidence is gone used to be the first, and was accepted. [It is now checked or refused](bugs/a-position-that-could-not-be-checked-was-served.md).
 So is one that [two stores lost out of reach of the third](bugs/two-old-disks-began-no-timeline.md).
 
@@ -88,7 +88,7 @@ So is one that [two stores lost out of reach of the third](bugs/two-old-disks-be
    [begins no batch once a restored store serves](bugs/a-capture-node-that-was-cut-off-served-its-log-for-ever.md).
 2. **Memory was restored too.** No process has started, and none remembers anything later.
 
-Both lie [outside the fault model](../docs/guarantees.md#what-no-program-could-detect).
+Both lie [outside the fault model](../internal/timeline/doc.go).
 
 ## What the tests showed
 

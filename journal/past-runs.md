@@ -6,7 +6,7 @@ At 20,000 commits a second, p99 checkpoint lag was 37 ms on a quiet machine, in 
 On a contended host the lag was 74 ms ([71 to 116](calm-lag.md) in three runs of `f82614e`, with a commit p99 of 53, 68 and 102 ms), down from the [baseline's](baseline.md) 186.
 
 The *reference load* is 20,000 commits/s on 9 stores with 3,000 ranges, two capture nodes and three consumers.
-[benchmarks.md](../docs/benchmarks.md) defines it and every figure. Cluster, load and consumers shared one virtual machine with
+[benchmarks.md](../internal/lab/bench/README.md) defines it and every figure. Cluster, load and consumers shared one virtual machine with
 32 AMD EPYC cores, which ran nothing else. Fsync was on, and takes only about 0.13 ms there when idle.
 
 ## The goals
@@ -465,7 +465,7 @@ The runs below are of older code, with two-phase commits. Of the three on 400 st
 
 ### 36, 144 and 400 stores
 
-Each store had 375 ranges and 625 commits a second. [`deploy/bench-hosts.sh`](../docs/bench-hosts.md) repeats these runs. The VMs lost up to 31% of their time to their hosts,
+Each store had 375 ranges and 625 commits a second. [`deploy/bench-hosts.sh`](../internal/lab/bench/hosts.md) repeats these runs. The VMs lost up to 31% of their time to their hosts,
 and their network was a tunnel with one thread in user space. These are single runs, and every history was clean.
 
 | Steady | 36 stores | 144 stores | 400 stores | Goal |

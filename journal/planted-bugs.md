@@ -1,6 +1,6 @@
 # Planted bugs
 
-This entry records which test caught each bug of [`bugs.txt`](../internal/lab/mutants/bugs.txt). [The manual](../docs/testing.md#planted-bugs) says how to plant them.
+This entry records which test caught each bug of [`bugs.txt`](../internal/lab/mutants/bugs.txt). [The manual](../docs/testing.md#run-the-tests) says how to plant them.
 A new bug needs a row here, and a test checks that it has one.
 
 ## The last run

@@ -2,7 +2,7 @@
 
 **The problem.** A range that lost two disks stopped the checkpoint for ever, and a control that lost two ended the cluster. Control's peer addresses could never change.
 The only tools were `--accept-old-stores` and `--abandon-timeline`. They needed two times typed by hand, and had caused at least six bugs of their own, which `bugs/` records.
-[docs/recovery.md](../docs/recovery.md) describes what replaced them. The options below were weighed on paper unless a test is named.
+[Package salvage](../internal/control/salvage/doc.go) describes what replaced them. The options below were weighed on paper unless a test is named.
 
 ## Ranges
 

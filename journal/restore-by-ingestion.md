@@ -2,7 +2,7 @@
 
 **Problem.** A restore wrote its rows through Raft. Each byte crossed the network twice, was logged twice on each replica, passed through the store's one loop
 and the memtable, and was then compacted. That gave 37 to 46 MB/s of replicas for each store, at 19 to 24 ms of CPU for each MB.
-Harborline's 675 GB a store would have taken over four hours. [The manual](../docs/online-backup.md#speed) has the current figures.
+Harborline's 675 GB a store would have taken over four hours. [The manual](../docs/performance.md#stores-that-hold-more-than-their-memory) has the current figures.
 
 ## How the replicas get the same rows
 

@@ -14,13 +14,13 @@ Such a program has heard of a mark or a timestamp that the restored control lack
 
 | Option | Why not |
 |---|---|
-| Control stops on a capture node's word, as it does on a store's | A store's word [already stops a sound control](../docs/backup.md#any-other-mixture) when it comes from a history that was given up. Capture nodes are caches, and follow a restore and its undoing with no restart, so they would often bring such a word |
+| Control stops on a capture node's word, as it does on a store's | A store's word [already stops a sound control](../docs/copied-directories.md#if-directories-of-different-ages-were-mixed) when it comes from a history that was given up. Capture nodes are caches, and follow a restore and its undoing with no restart, so they would often bring such a word |
 | Control stops on a writer's word | Any client could then stop the cluster, which promise 12 forbids |
 | The capture node refuses unknown consumers from then on | This takes a few lines, and should pass the marked test. But the evidence is in one node. On one that was down or was restored too, the same consumer would start at the present. No loss would be declared, and writers would go on |
 | Each writer stops itself | The restored oracle's timestamps follow the clock, so they do not fall. A writer would have to fetch and compare timelines, which TiKV's clients never will |
 
 A whole fix needs evidence that control can verify, such as a signed mark, and a way for control to declare a loss on it while it serves. That is a new protocol.
-[Marking the directories as copies](../docs/backup.md#which-copies-are-noticed) already has the same effect.
+[Marking the directories as copies](../docs/copied-directories.md#back-up-a-stopped-cluster) already has the same effect.
 
 A second attempt has the capture node tell control, which records it, so that every node refuses unknown names (`TestOtherNodesLearnOfARestoreFromACaptureNodeThatOutlivedIt`).
 Control could declare a loss on that word too, and we stopped short of it. The word comes at no fixed time, so readers would have passed the gap by then, and those who come later would be refused a position that the restored cluster holds,

@@ -40,7 +40,7 @@ func startPair(t *testing.T, primary cluster.Config, location string, env ...str
 func (p pair) documented(words string, more ...string) *command {
 	page, err := os.ReadFile("../../docs/standby.md")
 	must(p.primary.t, err)
-	line := regexp.MustCompile(`(?m)^rangefeed (` + words + `.*?)( &)?$`).FindSubmatch(page)
+	line := regexp.MustCompile(`(?m)^ *rangefeed (` + words + `.*?)( &)?$`).FindSubmatch(page)
 	if line == nil {
 		p.primary.t.Fatalf("the manual has no command %q", words)
 	}

@@ -26,6 +26,7 @@ const (
 	alertsTests   = "../../deploy/prometheus/alerts_test.yml"
 	dashboardFile = "../../deploy/grafana/rangefeed.json"
 	runbookFile   = "../../docs/runbook.md"
+	tasksFile     = "../../docs/operating.md"
 )
 
 func read(path string) string { return string(must(os.ReadFile(path))) }
@@ -104,7 +105,7 @@ func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
 	}
 
 	answered(fmt.Sprintf("sum(up) == %d", len(c.Nodes())))
-	for _, metric := range regexp.MustCompile(`\brangefeed_\w+(\{\w+="\w+"\})?`).FindAllString(read(alertsFile)+read(dashboardFile)+read(runbookFile), -1) {
+	for _, metric := range regexp.MustCompile(`\brangefeed_\w+(\{\w+="\w+"\})?`).FindAllString(read(alertsFile)+read(dashboardFile)+read(runbookFile)+read(tasksFile), -1) {
 		answered(metric)
 	}
 	var dashboard struct {

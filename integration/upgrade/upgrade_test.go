@@ -324,7 +324,7 @@ func upgradeFrom(t *testing.T, o origin) {
 		t.Errorf("after the earlier build was tried, the rows are:\n%s", got)
 	}
 
-	// Go back to the backup as docs/backup.md says, and then upgrade again. A later build's backup is restored like any other.
+	// Go back to the backup as docs/copied-directories.md says, and then upgrade again. A later build's backup is restored like any other.
 	if o.version != version.None {
 		return
 	}

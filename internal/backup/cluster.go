@@ -1,7 +1,3 @@
-// Package backup drives a cluster's stores through a backup or a restore. It runs in the operator's command.
-//
-// The stores move the rows themselves, and keep nothing between calls. So a split, a merge or a failure only
-// means that the rest of a span is sent to its new leader. Package archive owns the files.
 package backup
 
 import (

@@ -21,7 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// These are the calls by which an operator says what copied directories are. See docs/backup.md.
+// These are the calls by which an operator says what copied directories are. See docs/copied-directories.md.
 
 var errNoCopies = httpapi.Conflict("control has not found its directories to be copies, and serves as the cluster that they came from. " +
 	"A snapshot of a disk is not noticed, nor is a backup that an earlier release wrote. If these are such copies, " +

@@ -25,7 +25,7 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// This file brings back the ranges that have lost their quorums. docs/recovery.md says why its steps have this order.
+// This file brings back the ranges that have lost their quorums. Package salvage says why its steps have this order.
 
 const (
 	// recoveryTime bounds one recovery, which goes on if its caller hangs up.

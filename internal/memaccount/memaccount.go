@@ -1,9 +1,3 @@
-// Package memaccount counts what each client connection makes a node hold.
-//
-// A Pool is one resource, usually bytes, and an Account is one connection's part
-// of it. A caller that can refuse or delay a request uses [Account.Reserve]. One
-// that learns of memory only once it is taken uses [Account.Charge], and closes a
-// connection if the pool is then too full.
 package memaccount
 
 import (

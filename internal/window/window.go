@@ -1,9 +1,3 @@
-// Package window keeps a writer from having more calls open than end in good time.
-//
-// Whatever is short, be it the stores' cores, a link or the writer's own cores, calls that are begun beyond that only
-// stand in a queue, where they cost memory and work and are answered too late. So they wait here instead, unsent.
-// A burst is served in order. Once calls must be refused, the newest go first, since those have the most time left.
-// See journal/the-writers-window.md.
 package window
 
 import (

@@ -6,7 +6,7 @@
 
 **Cause.** That client drops the text of an error, and shows the members that it was told of when it first connected. Nothing that control can send it later reaches its user.
 
-**Fix.** Control logs the refusal, with the client's address and the way forward, at most once a minute. [The clients' page](../../docs/clients.md) names the symptom. A client that connects anew is told the way forward, as before.
+**Fix.** Control logs the refusal, with the client's address and the way forward, at most once a minute. [The clients' page](../../docs/writing.md) names the symptom. A client that connects anew is told the way forward, as before.
 
 **Cost.** None.
 

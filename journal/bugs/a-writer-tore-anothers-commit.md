@@ -36,6 +36,6 @@ TiKV's Go client even commits on another of its four connections while the first
 
 That argument holds only for clients that we cannot change. Ours now send a random tag with each write, and the store hashes it into the owner. So they are protected without certificates, and from others who share theirs.
 The tag travels in the request's context, since TiKV's Go client batches requests on shared streams and passes on no metadata. It needs a prefix, because programs that were written for TiKV may set that field differently for each request.
-On a cluster without certificates these writers now pay for an owner, as above. For stock clients the case lies [outside the fault model](../../docs/guarantees.md#what-no-program-could-detect), and its expected failure is gone.
+On a cluster without certificates these writers now pay for an owner, as above. For stock clients the case lies [outside the fault model](../../internal/timeline/doc.go), and its expected failure is gone.
 
 **Test.** `TestWithoutCertificatesNoOtherWriterCanCommitOurWritersPrimaries`.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's tools.
 
-**Symptom.** Back up three stores, add a fourth, and move a range to it. Put the three back, and start control with `--accept-old-stores`, but leave the fourth its disk, against [the procedure](../../docs/backup.md#only-old-disks-of-the-stores-are-left).
+**Symptom.** Back up three stores, add a fourth, and move a range to it. Put the three back, and start control with `--accept-old-stores`, but leave the fourth its disk, against [the procedure](../../docs/copied-directories.md#only-old-disks-of-the-stores-are-left).
 It is admitted, with replicas of the history that was given up, and a range could then not be moved to it. In another run the old stores set their data aside, and the range had no leader.
 Two such stores would be a quorum of that history.
 

@@ -25,7 +25,7 @@ another disk's repair. So a store now tells its peers the last incarnation in wh
 **What no rule can catch.** A machine that is put back with its memory makes no start. To itself, and to every peer that missed the lost time, it has only been paused, and a paused store must go on. It is caught
 if a peer echoes a probe that it has yet to make, or sees its count fall. And if a witness's disk is lost while another is old, nobody is left who knows. A witness that the range left during the lost time [needed a further rule](an-old-disk-and-a-witness-that-had-left.md).
 
-**Cost.** A range stops, although a quorum is up, [after three pairs of failures](../../docs/failures.md#a-restart-while-another-store-is-away). It lasts until the absent store returns, or an operator gives it up.
+**Cost.** A range stops, although a quorum is up, [after three pairs of failures](../../docs/guarantees.md#when-the-cluster-waits-for-you). It lasts until the absent store returns, or an operator gives it up.
 The frames and control's protocol have changed. A restart costs one question to each other voter for each replica. These are medians of three runs
 of `TestOrdinaryRestartsWaitForNobodyWhoIsAway` on a quiet machine of 32 cores, before the rule and with it:
 

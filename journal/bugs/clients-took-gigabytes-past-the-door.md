@@ -9,7 +9,7 @@ could be finished, and so decoded, at once. A reply that the client had asked to
 headers keeps its timer until the client's deadline, which may be years away. And the health server keeps every name that was ever watched.
 
 **Fix.** Every node, a store too, now charges at the socket: each frame and each ended call until gRPC's queue has been seen empty, HTTP headers as they arrive,
-and an unfinished request as if it were decoded. The rest is [hard limits](../../docs/security.md#limits): on headers, on the words of an error, on a store's health requests,
+and an unfinished request as if it were decoded. The rest is [hard limits](../../internal/memaccount/doc.go): on headers, on the words of an error, on a store's health requests,
 and on the time to finish a request or to read, from which feeds are exempt. The spans of a scan must ascend, as TiKV's clients send them.
 
 A store keeps its wide windows, and counts for each call what has arrived and its handler has not yet asked for. Of 256 MiB in all, a connection may have less than is left, and then waits in its

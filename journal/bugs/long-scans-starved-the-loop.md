@@ -30,7 +30,7 @@ So each scan, and each read of 65 to 1,024 keys, is first tried in a third lane,
 On three cores, in two runs of 15 s each behind 64 long scans, the slowest scan of 100 rows took 4.9 and 5.4 s before, and 25 and 34 ms after.
 The cost is the work that is repeated, and 32 more goroutines. Reverse scans of 600 rows, which just fail their trial, fell from about 460 a second to 300. Those of 256 and of 5,000 rows were as quick as before.
 
-**Not fixed.** Scans that wait hold views, so over 8,192 of them, or 1,024 on a short read's own connection, still make it wait. Those are [stated limits](../../docs/deploy.md#what-clients-can-make-a-store-hold), which bound a store's memory.
+**Not fixed.** Scans that wait hold views, so over 8,192 of them, or 1,024 on a short read's own connection, still make it wait. Those are [stated limits](../../internal/memaccount/doc.go), which bound a store's memory.
 One move of the engine over collected garbage cannot give way, though it [now ends a trial](scans-of-garbage-kept-short-scans-waiting.md). With up to 256 such scans at once, the checkpoint was [at most 0.7 s old](../checking-the-promises.md#the-trials).
 
 **Tests.** `TestALongScanLetsOtherGoroutinesRun` and `TestABriefReadGivesTheWholeAnswerOrNone` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` and `TestAShortScanDoesNotWaitForLongScans` in `internal/store/tikv`.

@@ -26,7 +26,7 @@ The cost is that a stray store of a later history, which comes while a whole clu
 **Still open, and why no fix is possible.** Until a store comes, old disks answer from their records. They are, byte for byte, what a stop or a power cut at the moment of the copy would have left, and after that control must serve: no store can join otherwise.
 And a store hears of the mark at least every 0.8 s, and saves it every 2 s. If all stores stop sooner than that after the copy, their disks may be just what that power cut would have left too, so no check can ever tell.
 Histories and timelines do not help, since every record of what followed was on the disks that are gone. Only an acknowledgement that waited for the stores' disks would leave a trace elsewhere, and none could then be made while the stores are down.
-So disk snapshots lie [outside the fault model](../../docs/guarantees.md#what-no-program-could-detect).
+So disk snapshots lie [outside the fault model](../../internal/timeline/doc.go).
 
 **Where control knows of the restore,** because its cluster has a parent, a feed under an unknown name needs `from` or `snapshot`. A lost acknowledgement then only repeats changes, and a lost consumer is told.
 To refuse that always would cover disk snapshots too, but would break every first `tail --consumer`. `TestARestoredClusterStartsNoUnknownConsumerAtThePresent` covers it.

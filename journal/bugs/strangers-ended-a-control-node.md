@@ -8,7 +8,7 @@
 of the host that has the most. So strangers never displace a peer that is connected, and a flood from fewer than about a hundred other hosts never displaces one that is connecting.
 Headers are limited to 8 KiB. A plain limit on the listener saved the node too, but let strangers keep its peers out.
 
-**What remains.** A flood from very many hosts, or from a peer's own, can drop that peer's handshake if 256 connections arrive during it. The peer tries again. That is [a stated limit](../../docs/security.md#limits), and no node ends.
+**What remains.** A flood from very many hosts, or from a peer's own, can drop that peer's handshake if 256 connections arrive during it. The peer tries again. That is [a stated limit](../../internal/memaccount/doc.go), and no node ends.
 
 **Cost.** The port serves at most 128 connections that have made a request, where a peer needs about ten, and refuses larger headers. Without TLS a stranger can make a request too, and so competes for those 128.
 

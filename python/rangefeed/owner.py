@@ -1,4 +1,4 @@
-"""Names a writer as the owner of its transactions, as docs/clients.md specifies."""
+"""Names a writer as the owner of its transactions, as internal/store/tikv/doc.go specifies."""
 
 import base64
 import re

@@ -1,4 +1,4 @@
-"""Keeps the writer from having more transactions open than end in good time, by the rules of docs/clients.md under Overloads.
+"""Keeps the writer from having more transactions open than end in good time, by the rules of internal/window.
 
 A thread takes a free place by itself, with steps that a signal may interrupt anywhere. The line of those that wait is kept on the loop.
 """

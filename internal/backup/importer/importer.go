@@ -1,7 +1,3 @@
-// Package importer loads a file of JSON lines, CSV or Parquet into a serving cluster.
-//
-// Open checks the whole file, and Write then reads it again and commits it in many small transactions.
-// journal/import.md says why.
 package importer
 
 import (

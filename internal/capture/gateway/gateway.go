@@ -1,5 +1,3 @@
-// Package gateway reads and writes keys for callers that have only HTTP. It is an
-// ordinary writer of the cluster, and connects only when it is first used.
 package gateway
 
 import (

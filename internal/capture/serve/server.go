@@ -1,20 +1,3 @@
-// Package serve is the front of a capture node: the feed over HTTP and gRPC,
-// and the calls on named consumers.
-//
-// A request is checked against the oracle and the horizon, and then answered
-// from up to three places: a snapshot's rows from the stores, this shard's
-// changes from a cursor, and a request that spans shards from package client,
-// which merges them exactly as it does for any consumer. Previous values come
-// from the node's log of them, and from the stores where that lacks them.
-//
-// # Invariants
-//
-//   - Nothing is queued for a reader. One that stalls blocks its own goroutine,
-//     which then holds one batch and nothing that another reader needs.
-//   - A feed that stops for a reason that resuming can cure just closes. Only
-//     a final refusal is reported in the stream.
-//   - A feed sends only under a lease from a quorum of control, of the timeline in which
-//     its position was last checked. The lease ends before any restored store serves.
 package serve
 
 import (

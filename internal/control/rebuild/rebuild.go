@@ -1,9 +1,3 @@
-// Package rebuild works out control's records from what the stores' directories say, once control's own disks are lost.
-//
-// The rebuilt cluster has a new id, and the old one is its parent. So a control node or a client
-// of the old cluster, if one is still running, is refused by every store that has joined the new one.
-//
-// The package does no I/O.
 package rebuild
 
 import (

@@ -1,10 +1,3 @@
-// Package salvage plans how to bring back the keys whose ranges have lost their quorums.
-//
-// No old range is revived. Each stretch of such keys becomes a new range, made from the latest replica
-// that is left, or empty if none is. Every other replica of those keys is destroyed.
-//
-// The plan rests on the replicas alone, since control's directory has only what leaders have reported.
-// The package does no I/O.
 package salvage
 
 import (

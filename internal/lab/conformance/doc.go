@@ -1,4 +1,4 @@
-// Package conformance tests docs/api.md, docs/admin-api.md and docs/openapi.yaml, sentence by
+// Package conformance tests docs/api.md, docs/reading.md and docs/openapi.yaml, sentence by
 // sentence, against clusters of real processes.
 //
 // The tests are outsiders. They write with TiKV's client, read with net/http and

@@ -40,10 +40,13 @@ func (s site) followRunbook(heading string, n *cluster.Node, binary string) {
 	}
 }
 
-// runbookCommands returns the first block of commands under a heading.
+// runbookCommands returns the first block of commands under a heading of the pages that have an operator's procedures.
 func runbookCommands(heading string) string {
-	runbook := must(os.ReadFile("../../../docs/runbook.md"))
-	return string(regexp.MustCompile("(?s)\n### " + heading + "\n.*?```sh\n(.*?)```").FindSubmatch(runbook)[1])
+	var pages []byte
+	for _, page := range []string{"operating.md", "upgrade.md", "recovery.md"} {
+		pages = append(pages, must(os.ReadFile("../../../docs/"+page))...)
+	}
+	return string(regexp.MustCompile("(?s)\n## " + heading + "\n.*?```sh\n(.*?)```").FindSubmatch(pages)[1])
 }
 
 func (s site) awaitProbe(n *cluster.Node, path string, want int) {
@@ -222,7 +225,7 @@ func TestRepairWaitsForAStoreWithAPermit(t *testing.T) {
 	}
 	s.call(s.control, `POST /v1/permits {"nodes":["%d"]}`, voters[1]).names(409, "permit release")
 
-	s.followRunbook("A permit that is not used", n, "")
+	s.followRunbook("Release a permit", n, "")
 	s.must(s.WaitReady(s.context()))
 	s.rangefeed(0, "permit", "take", fmt.Sprint(voters[1]), "--wait", "1m")
 }

@@ -194,7 +194,7 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 		s.must(n.Restore(copies))
 	}
 	s.must(s.Start())
-	for _, n := range s.Stores { // Each sets its data aside, and docs/backup.md says how to put that back.
+	for _, n := range s.Stores { // Each sets its data aside, and docs/copied-directories.md says how to put that back.
 		s.must(n.WaitHealthy(s.context()))
 		n.Stop()
 		data := filepath.Join(n.Dir, "data")

@@ -147,7 +147,7 @@ func TestAStoreThatIsGivenUpWhileItIsOnlyPausedRejoinsWithItsDisk(t *testing.T) 
 	}
 }
 
-// This is the way back that docs/runbook.md gives under RangefeedRangesLeaderless.
+// This is the way back that docs/copied-directories.md gives for stores that were started on the wrong directories.
 func TestTheLatestDisksMayBeStartedBesideTheStoresThatTookTheirPlace(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	two, old, latest := s.Stores[:2], s.TempDir(), s.TempDir()

@@ -1,7 +1,7 @@
 // Package knownbug marks a test that shows a bug which is still open.
 //
 // A marked test is never skipped. It runs in full, in a process of its own, and may fail
-// only with the symptom that its mark names. The README or docs/known-issues.md lists
+// only with the symptom that its mark names. docs/known-issues.md lists
 // each such bug, and the mark goes with the fix.
 //
 // With RANGEFEED_KNOWN_BUGS=fail, the marks have no effect, and the tests fail.

@@ -1,8 +1,3 @@
-// Package lockquota decides which prewrites a store has room for. It bounds the size of
-// the locks (quota.go and last.go) and the number of open transactions (open.go),
-// in such a way that no writer can use up the room of the others.
-//
-// It is not safe for concurrent use.
 package lockquota
 
 import (

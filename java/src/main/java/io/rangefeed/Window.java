@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Keeps the writer from having more transactions open than end in good time, by the rules of docs/clients.md under Overloads. */
+/** Keeps the writer from having more transactions open than end in good time, by the rules of internal/window. */
 final class Window {
   /** What a call's end says about the load. A conflict says nothing. */
   enum Ending { UNMEASURED, SUCCEEDED, OVERLOADED }
