@@ -64,6 +64,8 @@ type Config struct {
 	Route     Route
 	// Zone is the one that this program runs in. Sound capture nodes with that --zone come before all others.
 	Zone string
+	// Hedge says when a Reader follows a shard on two nodes at once. By default it does while one of them is sometimes late.
+	Hedge Hedge
 	// Certs is a directory made by `rangefeed cert`. Empty means plaintext.
 	Certs string
 	// Dial, if set, makes the connections, and Certs is not used.
@@ -204,6 +206,7 @@ type traffic struct {
 	// advertised is the own address of the node that last described itself over it, unless it has broken since.
 	advertised atomic.Pointer[string]
 	redialling atomic.Bool
+	shard      atomic.Pointer[Partition] // Of the node that last described itself.
 }
 
 func (c *Client) trafficOf(address string) *traffic {

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +13,7 @@ import (
 )
 
 // A connection is one try at reading a request: a stream from each shard that
-// it needs, merged. When any of them fails they all end, and the Reader makes
+// it needs, merged. In commit order each is a [race], which may outlast a node. When any of them fails they all end, and the Reader makes
 // another from its checkpoint. So one rule serves for a lost node, a change of
 // replica and a change in the number of shards.
 type connection struct {
@@ -20,7 +22,8 @@ type connection struct {
 	newConsumer bool
 	withRows    bool
 	lostRanges  bool
-	addresses   []string
+	first       []captureNode // One for each shard.
+	races       []*race       // The same, or none.
 	batches     chan Batch
 	err         error // Set before batches is closed.
 
@@ -33,10 +36,16 @@ type connection struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
+	// reconnects is the Reader's count.
+	reconnects *atomic.Int64
 }
 
-func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, relay *relay, silence time.Duration, slowLink bool) (*connection, error) {
-	conn := &connection{client: c, relay: relay, keys: req.GetKeys(), snapshot: req.GetSnapshotOnly(), silence: silence, slowLink: slowLink}
+func (f *follower) try(ctx context.Context) (*connection, error) {
+	req := f.req
+	conn := &connection{
+		client: f.client, relay: f.relay, keys: req.GetKeys(), snapshot: req.GetSnapshotOnly(), silence: f.silence, slowLink: f.slowLink,
+		reconnects: &f.reader.reconnects,
+	}
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	if err := conn.open(req); err != nil {
 		conn.close()
@@ -82,13 +91,16 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 			conn.withRows = s.withRows
 			req.From, req.History = new(uint64(s.from)), ""
 		}
-		streams[i] = s
-		conn.addresses = append(conn.addresses, node.address)
+		if streams[i] = s; !conn.snapshot && !req.GetKeyOrder() && conn.client.cfg.Hedge != HedgeNever {
+			conn.races = append(conn.races, conn.startRace(s, node, req, len(nodes) > 1))
+			streams[i] = conn.races[i]
+		}
 	}
+	conn.first = nodes
 	only := streams[0]
 	if len(streams) > 1 {
 		only = startMerge(conn.ctx, &conn.tasks, streams, tally{keyOrder: req.GetKeyOrder(), checkpoint: conn.from, maxEarly: conn.relay.earlyChanges()})
-		if only, err = conn.withEvidence(only, nodes, req.GetKeyOrder()); err != nil {
+		if only, err = conn.withEvidence(only, req.GetKeyOrder()); err != nil {
 			return err
 		}
 		only = paceMerge(only, req, interval)
@@ -96,6 +108,15 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 	conn.batches = make(chan Batch, conn.relay.readAhead())
 	conn.tasks.Go(func() { conn.err = conn.receive(only); close(conn.batches) })
 	return nil
+}
+
+// nodes returns, for each shard, the node that brought its last checkpoint.
+func (conn *connection) nodes() []captureNode {
+	nodes := slices.Clone(conn.first)
+	for i, r := range conn.races {
+		nodes[i] = r.leader.Load().node
+	}
+	return nodes
 }
 
 // receive has a goroutine of its own because copying batches out of gRPC costs

@@ -15,7 +15,6 @@ import (
 type evidenceSource struct {
 	merged  source
 	conn    *connection
-	nodes   []captureNode
 	tracker *timeline.Tracker
 
 	keyOrder bool
@@ -24,7 +23,7 @@ type evidenceSource struct {
 	countErr error
 }
 
-func (conn *connection) withEvidence(merged source, nodes []captureNode, keyOrder bool) (source, error) {
+func (conn *connection) withEvidence(merged source, keyOrder bool) (source, error) {
 	if conn.history == "" {
 		return merged, nil // The nodes are too old to know of histories.
 	}
@@ -37,7 +36,7 @@ func (conn *connection) withEvidence(merged source, nodes []captureNode, keyOrde
 		return nil, err
 	}
 	tracker := timeline.Track(start, timeline.KeysOf(keys, conn.keys.GetPartition().Decode()))
-	return &evidenceSource{merged: merged, conn: conn, nodes: nodes, tracker: tracker, keyOrder: keyOrder}, nil
+	return &evidenceSource{merged: merged, conn: conn, tracker: tracker, keyOrder: keyOrder}, nil
 }
 
 var errUnknownHistory = &RefusedError{Message: "the capture nodes write histories in a form that this client cannot merge; run the same release on all of them"}
@@ -108,9 +107,10 @@ func (s *evidenceSource) complete(c *Checkpoint) error {
 
 // count adds up what the shards have in their logs, or else asks the stores, which keep it below the horizon.
 func (s *evidenceSource) count(from, until Timestamp) (Sum, error) {
-	sums := make([]*pb.FeedSum, len(s.nodes))
+	nodes := s.conn.nodes()
+	sums := make([]*pb.FeedSum, len(nodes))
 	g, ctx := errgroup.WithContext(s.conn.ctx)
-	for i, node := range s.nodes {
+	for i, node := range nodes {
 		req := &pb.FeedAuditRequest{From: uint64(from), Until: uint64(until), Keys: s.conn.keys, Shard: pb.NewFeedPartition(node.shard)}
 		g.Go(func() (err error) {
 			sums[i], err = callNode(ctx, s.conn.client, node.address, pb.FeedClient.Audit, req)
@@ -120,7 +120,7 @@ func (s *evidenceSource) count(from, until Timestamp) (Sum, error) {
 	err := g.Wait()
 	if _, tooOld := errors.AsType[*ResumeTooOldError](err); tooOld {
 		req := &pb.FeedAuditRequest{From: uint64(from), Until: uint64(until), Keys: s.conn.keys, Kept: true}
-		sum, err := callNode(s.conn.ctx, s.conn.client, s.nodes[0].address, pb.FeedClient.Audit, req)
+		sum, err := callNode(s.conn.ctx, s.conn.client, nodes[0].address, pb.FeedClient.Audit, req)
 		return sum.Decode(), err
 	}
 	var total Sum

@@ -36,7 +36,7 @@ func (c *Client) checkInRestored(ctx context.Context, req *pb.FeedRequest) error
 
 // tryFeed returns the refusal of a feed, if any, and reads none of it.
 func (c *Client) tryFeed(ctx context.Context, req *pb.FeedRequest) error {
-	conn, err := c.connect(ctx, req, nil, c.cfg.Silence, false)
+	conn, err := (&follower{reader: new(Reader), client: c, req: req, silence: c.cfg.Silence}).try(ctx)
 	if err == nil {
 		conn.close()
 	}

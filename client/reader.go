@@ -37,7 +37,7 @@ type Reader struct {
 	err         error // Set before batches is closed.
 	cancel      context.CancelCauseFunc
 	done        chan struct{}
-	nodes       atomic.Pointer[[]string]
+	conn        atomic.Pointer[connection] // The latest.
 	reconnects  atomic.Int64
 	// noteLoaded, unless it is nil, is given each checkpoint up to the first whole one.
 	noteLoaded func(*Checkpoint)
@@ -203,10 +203,15 @@ func (r *Reader) History() string {
 	return r.place.String()
 }
 
-// Nodes returns the addresses that the Reader last connected to.
-func (r *Reader) Nodes() []string { return *r.nodes.Load() }
+// Nodes returns an address for each shard: that of the node which brought its last checkpoint, or which the Reader last connected to.
+func (r *Reader) Nodes() (addresses []string) {
+	for _, n := range r.conn.Load().nodes() {
+		addresses = append(addresses, n.address)
+	}
+	return addresses
+}
 
-// Reconnects returns how often the Reader has lost its nodes.
+// Reconnects returns how often the Reader has lost a node, or left one for a better.
 func (r *Reader) Reconnects() int { return int(r.reconnects.Load()) }
 
 // Close ends the feed. It waits up to five seconds for the last [Reader.Ack] to
@@ -264,9 +269,9 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 
 func (f *follower) connect(ctx context.Context) (*connection, error) {
 	for {
-		conn, err := f.client.connect(ctx, f.req, f.relay, f.silence, f.slowLink)
+		conn, err := f.try(ctx)
 		if err == nil {
-			f.reader.nodes.Store(&conn.addresses)
+			f.reader.conn.Store(conn)
 			return conn, nil
 		}
 		if lost, ok := errors.AsType[*DataLostError](err); ok && lost.restored {
@@ -311,7 +316,7 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 		}
 		b, err := conn.next()
 		if errors.Is(err, io.EOF) {
-			return &nodeError{conn.addresses[0], errEndedEarly}
+			return &nodeError{conn.nodes()[0].address, errEndedEarly}
 		}
 		if err != nil {
 			return err

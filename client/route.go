@@ -188,6 +188,7 @@ func (c *Client) describe(ctx context.Context, address string, keys *pb.FeedKeys
 	node, err := c.describeOver(ctx, conn, address, keys)
 	if err == nil {
 		c.trafficOf(address).advertised.Store(&node.advertised)
+		c.trafficOf(address).shard.Store(&node.shard)
 	}
 	return node, err
 }

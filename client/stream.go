@@ -55,6 +55,7 @@ type stream struct {
 	waitingSince atomic.Pointer[time.Time] // Nil unless it runs.
 	shared       *traffic
 	own          atomic.Bool // It does not use the shared connection.
+	rivalled     atomic.Bool // Another stream is in a race with it.
 	stuckFor     int         // Heartbeats since the last checkpoint or row.
 	ended        bool
 	lateness     lateness
@@ -64,10 +65,15 @@ type stream struct {
 }
 
 // openStream returns once the node has accepted req.
-func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (*stream, error) {
+func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (_ *stream, err error) {
 	address := node.address
 	s := &stream{conn: conn, address: address, advertised: node.advertised, probing: make(chan struct{}, 1)}
 	s.ctx, s.fail = context.WithCancelCause(conn.ctx)
+	defer func() {
+		if err != nil {
+			s.fail(err)
+		}
+	}()
 	s.shared = conn.client.trafficOf(address)
 	s.watchdog = time.AfterFunc(time.Hour, s.judgeSilence)
 	s.await()
@@ -95,6 +101,14 @@ func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (*stre
 func (s *stream) await() {
 	s.waitingSince.Store(new(time.Now()))
 	s.watchdog.Reset(s.conn.silence)
+}
+
+// quietFor returns how long the stream has been waiting for a message.
+func (s *stream) quietFor(now time.Time) time.Duration {
+	if since := s.waitingSince.Load(); since != nil {
+		return now.Sub(*since)
+	}
+	return 0
 }
 
 // judgeSilence runs when no message has come for a while. If bytes keep coming and

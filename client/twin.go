@@ -69,7 +69,7 @@ func (s *stream) noteCheckpoint(checkpoint Timestamp) {
 	} else if !due {
 		return
 	}
-	if d.waited, d.since = 0, now; due {
+	if d.waited, d.since = 0, now; due && !s.rivalled.Load() {
 		s.probe(errTrailing, func() bool { return s.trailsTwin(starved) })
 	}
 }

@@ -81,6 +81,8 @@ Scenarios:` + list.String(),
 	return cmd
 }
 
+const hedgeUsage = "when a consumer follows a shard on two capture nodes: late, always or never"
+
 func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "commits to offer each second")
 	f.BoolVar(&cfg.Scattered, "scattered", cfg.Scattered, "write to 5 to 64 ranges per transaction instead of the usual mix")
@@ -89,6 +91,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.Var((*wholeSeconds)(&cfg.Seconds), "duration", "length of the scenario's main window")
 	f.IntVar(&cfg.Ranges, "ranges", cfg.Ranges, "ranges to split the keys into")
 	f.IntVar(&cfg.Consumers, "consumers", cfg.Consumers, "consumers that read the whole feed")
+	f.Var(&cfg.Hedge, "hedge", hedgeUsage)
 	f.IntVar(&cfg.OwnCores, "own-cores", cfg.OwnCores, "keep so many cores for the generators and consumers, and the local nodes off them (default: all share all)")
 	f.DurationVar(&cfg.RoundTrip, "round-trip", 0, "put a proxy before each local node, which adds so much to every round trip")
 	writingFlags(f, &cfg.Writing)

@@ -194,6 +194,7 @@ func newBenchConsume() *cobra.Command {
 	f.StringVar(&c.Name, "name", "billing", "the consumer's `NAME` in the figures")
 	f.IntVar(&c.Prefer, "prefer", 0, "try the capture nodes from this index on, so that consumers spread over replicas")
 	f.BoolVar(&c.KeyOrder, "key-order", false, "read with order=key")
+	f.Var(&c.Hedge, "hedge", hedgeUsage)
 	f.Func("partition", "read only `I/N` of the keys; other processes of the same --name read the rest", func(text string) (err error) {
 		c.Partition, err = client.ParsePartition(text)
 		return err

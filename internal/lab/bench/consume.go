@@ -33,6 +33,8 @@ type Consumer struct {
 	Apart bool
 	// Prefer is the index of the capture node to try first.
 	Prefer int
+	// Hedge says when it follows a shard on two capture nodes.
+	Hedge client.Hedge
 	// Only, if set, is the one capture node that it may use.
 	Only string
 }
@@ -86,7 +88,7 @@ func (s *Session) feedClient(ctx context.Context, spec Consumer) (*client.Client
 		return nil, err
 	}
 	first := spec.Prefer % len(addrs)
-	return client.New(client.Config{Addresses: slices.Concat(addrs[first:], addrs[:first]), Certs: s.target.Certs})
+	return client.New(client.Config{Addresses: slices.Concat(addrs[first:], addrs[:first]), Hedge: spec.Hedge, Certs: s.target.Certs})
 }
 
 func (s *Session) captures(ctx context.Context) (addrs []string, err error) {

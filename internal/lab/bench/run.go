@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
@@ -38,6 +39,7 @@ type Config struct {
 	Seconds   int // Of the scenario's main window.
 	Ranges    int
 	Consumers int
+	Hedge     client.Hedge // The consumers'.
 	// Generators is the fewest that share the rate. Each is one client, with connections of its own.
 	Generators int
 	// OwnCores, if set, is how many cores the generators and consumers get for themselves. The local
@@ -198,7 +200,7 @@ func (st *stage) layOut(sc Scenario) result.Plan {
 	}
 	teams := []string{"billing", "search", "warehouse"}
 	for i := range st.cfg.Consumers {
-		c := Consumer{Name: teams[i%len(teams)], Prefer: i * max(st.cfg.Local.Shards, 1)}
+		c := Consumer{Name: teams[i%len(teams)], Prefer: i * max(st.cfg.Local.Shards, 1), Hedge: st.cfg.Hedge}
 		if i >= len(teams) {
 			c.Name += strconv.Itoa(i/len(teams) + 1)
 		}
