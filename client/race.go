@@ -63,6 +63,7 @@ func (conn *connection) startRace(first *stream, node captureNode, req *pb.FeedR
 
 // run passes on what a leg brings, until it fails or is given up.
 func (r *race) run(l *leg) {
+	l.raced = true
 	for a := (legArrival{leg: l}); a.err == nil; {
 		if a.batch, a.err = l.next(); !r.post(a) {
 			return
@@ -208,7 +209,7 @@ func (r *race) steer(now time.Time, waiting time.Duration) {
 	trails := r.req.GetBefore() || r.req.GetConfirmed()
 	mute := quiet > muteAfter && !only.shared.heardWithin(muteAfter)
 	late := (overdue || r.tempo.late(now)) && !trails && !longMessage && !now.Before(r.tempo.restUntil)
-	if r.seeking || !always && !mute && !late || !r.tempo.look(now) {
+	if r.seeking || !only.outpaced.Swap(false) && (!always && !mute && !late || !r.tempo.look(now)) {
 		return
 	}
 	lead, stood := r.tempo.lead(), r.splice.checkpoint

@@ -55,6 +55,8 @@ type stream struct {
 	waitingSince atomic.Pointer[time.Time] // Nil unless it runs.
 	shared       *traffic
 	own          atomic.Bool // It does not use the shared connection.
+	raced        bool        // It is a leg of a race.
+	outpaced     atomic.Bool // A twin would do better, and the race has yet to hear of that.
 	rivalled     atomic.Bool // Another stream is in a race with it.
 	stuckFor     int         // Heartbeats since the last checkpoint or row.
 	ended        bool

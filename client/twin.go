@@ -70,7 +70,15 @@ func (s *stream) noteCheckpoint(checkpoint Timestamp) {
 		return
 	}
 	if d.waited, d.since = 0, now; due && !s.rivalled.Load() {
-		s.probe(errTrailing, func() bool { return s.trailsTwin(starved) })
+		s.probe(errTrailing, func() bool {
+			trails := s.trailsTwin(starved)
+			// A race opens the next stream before it ends this one, so the feed need not wait for control to admit that.
+			if trails && s.raced && time.Duration(d.deficit.Load()) < liveWithin {
+				s.outpaced.Store(true)
+				return false
+			}
+			return trails
+		})
 	}
 }
 

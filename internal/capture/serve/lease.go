@@ -2,18 +2,25 @@ package serve
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
 	// renewAfter is the age at which a lease that is in use is renewed, so that no feed has to wait for it.
 	renewAfter = timeline.Lease / 5
-	// maxQuestions may be under way, so that a lease outlasts answers that take most of its time.
-	maxQuestions = 4
+	// maxQuestions may be under way, so that leases follow each other without a gap however long each answer takes.
+	// Beyond eagerQuestions they are as far apart as that allows.
+	eagerQuestions, maxQuestions = 4, 10
+	// noteEvery is the grain of waitingChanges.
+	noteEvery = renewAfter / 2
 	// A feed needs a new lease after two portions, which at first are about what its socket holds.
 	minPortion, maxPortion = 2 << 20, 128 << 20
 )
@@ -27,8 +34,9 @@ type lease struct {
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
 
-	mu      sync.Mutex
-	askedAt time.Time
+	mu         sync.Mutex
+	askedAt    time.Time
+	answeredAt time.Time // Of that question.
 	// questions are under way, the latest since questionAt. ended is closed, and replaced, when one ends.
 	questions  int
 	questionAt time.Time
@@ -51,27 +59,49 @@ func (l *lease) close() {
 
 // await returns once control has answered a question that was asked at or after since, and at most [timeline.Lease] before the call.
 func (l *lease) await(ctx context.Context, since time.Time) error {
-	if oldest := time.Now().Add(-timeline.Lease); since.Before(oldest) {
-		since = oldest
-	}
+	return l.awaitFor(ctx, since, nil, nil)
+}
+
+// awaitFor is await for a feed's batch, whose highest timestamp reach returns. A batch that the feed could have
+// had in hand earlier counts from then, for as long as control keeps answering.
+func (l *lease) awaitFor(ctx context.Context, since time.Time, w *waitingChanges, reach func() timestamp.TS) error {
+	began := time.Now()
+	var had time.Time
 	for {
 		l.mu.Lock()
 		if l.ctx.Err() != nil {
 			l.mu.Unlock()
 			return errControlUnreachable
 		}
-		held := !l.askedAt.Before(since)
-		if !held && l.questions == 0 || time.Since(l.questionAt) > renewAfter && l.questions < maxQuestions {
+		covers := func(inHand time.Time) bool {
+			return !l.askedAt.Before(since) && !l.askedAt.Before(inHand.Add(-timeline.Lease))
+		}
+		held := covers(began)
+		heldLate := !had.IsZero() && covers(had) && time.Since(l.answeredAt) <= timeline.Lease
+		spacing := renewAfter
+		if l.questions >= eagerQuestions {
+			spacing = timeline.Lease - renewAfter
+		}
+		if !held && l.questions == 0 || time.Since(l.questionAt) >= spacing && l.questions < maxQuestions {
 			l.questions, l.questionAt = l.questions+1, time.Now()
 			l.tasks.Go(l.renew)
 		}
 		ended := l.ended
 		l.mu.Unlock()
-		if held {
+		if held || heldLate {
 			return nil
+		}
+		var again <-chan time.Time
+		if w != nil {
+			if w.note(l.timeout); had.IsZero() {
+				had = w.since(reach(), began)
+				continue
+			}
+			again = time.After(noteEvery)
 		}
 		select {
 		case <-ended:
+		case <-again:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -85,6 +115,13 @@ func (l *lease) answered(since time.Time) bool {
 	return !l.askedAt.Before(since)
 }
 
+// delay returns how long the latest question took to be answered.
+func (l *lease) delay() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.answeredAt.Sub(l.askedAt)
+}
+
 func (l *lease) renew() {
 	ctx, cancel := context.WithTimeout(l.ctx, l.timeout)
 	defer cancel()
@@ -96,7 +133,7 @@ func (l *lease) renew() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err == nil && askedAt.After(l.askedAt) {
-		l.askedAt = askedAt
+		l.askedAt, l.answeredAt = askedAt, time.Now()
 	}
 	close(l.ended)
 	l.questions, l.ended = l.questions-1, make(chan struct{})
@@ -116,13 +153,63 @@ func (u *leaseUse) spend(bytes int, l *lease) time.Time {
 		switch {
 		case !l.answered(u.began):
 			u.portion *= 2
-		case time.Since(u.began) > 2*timeline.Lease:
+		case time.Since(u.began) > 2*(timeline.Lease+l.delay()): // Half of it still outlasts an answer.
 			u.portion /= 2
 		}
 		u.lastBegan, u.began, u.bytes = u.began, time.Now(), 0
 	}
 	u.bytes += bytes
 	return u.lastBegan
+}
+
+// waitingChanges is how far the node had a feed's keys at each moment at which the feed was without a lease.
+// If control takes longer than a lease to answer, each batch would otherwise wait for an answer of its own.
+// The feed could read ahead instead, and send all that it then holds once the answer comes. This has the same effect, and leaves the changes in the log.
+// Any that have to be read from the stores after all are of the same timeline, since a store answers no caller of another.
+type waitingChanges struct {
+	checkpoint func() timestamp.TS
+	notes      []waitingNote // Oldest first.
+}
+
+type waitingNote struct {
+	at         time.Time
+	checkpoint timestamp.TS
+}
+
+// note forgets the notes that are older than the slowest answer.
+func (w *waitingChanges) note(slowest time.Duration) {
+	if n := len(w.notes); n == 0 || time.Since(w.notes[n-1].at) >= noteEvery {
+		checkpoint := w.checkpoint()
+		w.notes = slices.DeleteFunc(w.notes, func(n waitingNote) bool { return time.Since(n.at) > slowest })
+		w.notes = append(w.notes, waitingNote{time.Now(), checkpoint})
+	}
+}
+
+// since returns when the node was first seen to have everything up to ts, if that was before inHand.
+func (w *waitingChanges) since(ts timestamp.TS, inHand time.Time) time.Time {
+	if i := slices.IndexFunc(w.notes, func(n waitingNote) bool { return n.checkpoint >= ts }); i >= 0 && w.notes[i].at.Before(inHand) {
+		return w.notes[i].at
+	}
+	return inHand
+}
+
+// confirmBatch is confirm for one of the feed's batches.
+func (f *feed) confirmBatch(ctx context.Context, b client.Batch, since time.Time) error {
+	err := f.lease.awaitFor(ctx, since, &f.waiting, func() (highest timestamp.TS) {
+		if b.Checkpoint != nil {
+			highest = b.Checkpoint.TS
+		}
+		for _, block := range [...]change.Block{b.Rows, b.Changes} {
+			for r := range block.Records() {
+				highest = max(highest, r.TS())
+			}
+		}
+		return highest
+	})
+	if err == nil {
+		_, err = f.viewFor(&f.req)
+	}
+	return err
 }
 
 // confirm waits until r's timeline is known to have been current a moment ago, and no earlier than since.
