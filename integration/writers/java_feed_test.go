@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -159,6 +160,38 @@ func TestJavasFeedChecksWhatNodesSend(t *testing.T) {
 	if _, err := f.do("open " + outside.FreeAddress(t) + " hasty"); !strings.Contains(fmt.Sprint(err), "unavailable") {
 		t.Errorf("with no node, it gave %v", err)
 	}
+}
+
+func TestJavasFeedLeavesASilentNodeForOneThatAnswersBeforeItsSilenceIsOver(t *testing.T) {
+	t.Parallel()
+	const change = `{"type":"change","ts":"6","op":"put","key":"k","value":"v"}` + "\n"
+	var silentSince atomic.Pointer[time.Time]
+	node := func(serve http.HandlerFunc) string {
+		s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Rangefeed-From", "5")
+			w.Header().Set("Rangefeed-History", "h5")
+			serve(w, r)
+		}))
+		t.Cleanup(s.Close)
+		return s.Listener.Addr().String()
+	}
+	silent := node(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/feed" {
+			silentSince.Store(new(time.Now()))
+			_, _ = io.WriteString(w, change)
+			_ = http.NewResponseController(w).Flush()
+		}
+		<-r.Context().Done()
+	})
+	sound := node(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, change+`{"type":"end"}`+"\n") })
+	f := newFollower(t)
+	await(t, "it has left within the two seconds after which any silent node is left", func() bool {
+		f.must("open", silent+","+outside.FreeAddress(t)+","+sound, "patient")
+		if given := f.outline(); !slices.Equal(given, []string{"6", "end"}) {
+			t.Fatalf("it gave %s", given)
+		}
+		return time.Since(*silentSince.Load()) < 2*time.Second
+	})
 }
 
 // hear has a node give one reply to each request. It returns the positions that were asked for, and the feed's outline.

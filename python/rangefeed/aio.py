@@ -26,7 +26,7 @@ from .core import READ_BYTES, BaseClient, BaseFeed
 from .errors import DeletionsDiffer, Refused
 from .events import Change, Checkpoint, Consumer, Event, Sum, Transaction
 from .groups import POLL, REPORT_EVERY, Assignment, BaseWorker
-from .nodes import TRANSIENT, Nodes, Tries, failure, keep_alive, log
+from .nodes import TRANSIENT, Nodes, Outpaced, Tries, failure, keep_alive, log
 
 __all__ = ["Client", "Feed", "Worker"]
 
@@ -204,7 +204,7 @@ class Feed(BaseFeed):
         try:
             if self._connected and self._connection is not None:
                 reading, self._reading = self._reading or self._connection.read(), None
-                self._receive(await _within(self._tries.silence, reading))
+                self._receive(await _unless_outpaced(self._tries, reading))
                 return
             self._disconnect()
             await asyncio.sleep(self._tries.pause)
@@ -451,6 +451,48 @@ async def _within(seconds: float, work: Awaitable[T]) -> T:
         return task.result()
     finally:
         task.cancel()
+
+
+async def _answers(tries: Tries) -> bool:
+    try:
+        with closing(_Connection(tries)) as probe:
+            await _within(tries.silence, probe.request("GET", calls.HEALTH))
+    except (*TRANSIENT, Refused):
+        return False
+    return True
+
+
+async def _compare(tries: Tries) -> Outpaced | None:
+    comparison = tries.compare()
+    try:
+        probe = next(comparison)
+        while True:
+            probe = comparison.send(await _answers(probe))
+    except StopIteration as end:
+        found: Outpaced | None = end.value
+        return found
+
+
+async def _unless_outpaced(tries: Tries, reading: Awaitable[bytes]) -> bytes:
+    """Waits for a feed's bytes. If they are overdue, it gives up a node that is silent while another is not."""
+    if tries.patience is None:
+        return await _within(tries.silence, reading)
+    began = time.monotonic()
+    task, comparing = asyncio.ensure_future(_within(tries.silence, reading)), None
+    try:
+        await asyncio.wait([task], timeout=tries.patience)
+        if not task.done():
+            comparing = asyncio.create_task(_compare(tries))
+            await asyncio.wait([task, comparing], return_when=asyncio.FIRST_COMPLETED)
+            if not task.done() and (found := comparing.result()) is not None:
+                raise found
+        data = await task
+        tries.waited(time.monotonic() - began)
+        return data
+    finally:
+        task.cancel()
+        if comparing is not None:
+            comparing.cancel()
 
 
 async def _while_alive(tries: Tries, node: str | None, work: Awaitable[T]) -> T:

@@ -1,5 +1,6 @@
 """Chooses the capture node to try next, and when. It does no I/O."""
 
+import copy
 import http.client
 import json
 import logging
@@ -7,7 +8,7 @@ import random
 import socket
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Generator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -20,11 +21,20 @@ TRANSIENT = (OSError, http.client.HTTPException)
 """What another node, or a later try, may cure."""
 
 _MAX_PAUSE = 0.5
+_LEAST_PATIENCE, _IDLE_GAP, _GAP_MEMORY = 0.15, 0.25, 16
+_ANSWER_SECONDS, _LEAST_ANSWER_SECONDS = 0.5, 0.1
 _MAX_SILENCE_FACTOR = 16
 _PROBES_BEFORE_LEAVING = 5
 _SECONDS_BETWEEN_WARNINGS = 10
 # The first probe goes after five idle seconds, which macOS sets by another name. Five that are lost end the connection.
 _KEEP_ALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
+
+
+class Outpaced(ConnectionError):
+    def __init__(self, other: str, steps: int) -> None:
+        super().__init__(f"the node is silent while {other} answers")
+        self.steps = steps
+        """How many turns it is to that one."""
 
 
 class Nodes:
@@ -66,6 +76,7 @@ class Tries:
         self._failing_since: float | None = None
         self._warned_at = 0.0
         self._strangers, self._strangers_borne = 0, _PROBES_BEFORE_LEAVING
+        self._gap = _IDLE_GAP  # The usual wait for a feed's next bytes.
 
     @property
     def address(self) -> str:
@@ -83,6 +94,33 @@ class Tries:
 
     def advanced(self) -> None:
         self.silence = self.nodes.silence
+
+    @property
+    def patience(self) -> float | None:
+        """How long a feed waits for bytes before it compares its node with the others, or None if there are none."""
+        return max(2 * self._gap, _LEAST_PATIENCE) if len(set(self.nodes.addresses)) > 1 else None
+
+    def waited(self, seconds: float) -> None:
+        """Takes the time that a feed's bytes were in coming."""
+        self._gap += (min(seconds, 2 * self._gap + _LEAST_PATIENCE) - self._gap) / _GAP_MEMORY
+
+    def compare(self) -> Generator["Tries", bool, "Outpaced | None"]:
+        """Yields tries with which to ask for HEALTH, and is sent whether each was answered.
+
+        It returns an error if another node answers, and the present one does not in twice that time.
+        So a quiet feed, a stuck checkpoint or a fault of the reader's own link makes no reader leave.
+        """
+        for steps in range(1, len(self.nodes.addresses)):
+            other, began = self._probe(steps, _ANSWER_SECONDS), time.monotonic()
+            if other.address != self.address and (yield other):
+                answered = yield self._probe(0, max(2 * (time.monotonic() - began), _LEAST_ANSWER_SECONDS))
+                return None if answered else Outpaced(other.address, steps)
+        return None
+
+    def _probe(self, steps: int, silence: float) -> "Tries":
+        probe = copy.copy(self)
+        probe._at, probe.silence = self._at + steps, silence
+        return probe
 
     def probed(self, same_node: bool) -> None:
         """Takes a reply to HEALTH, while a lengthy call waits. It raises ConnectionError if the call's own node has long given none.
@@ -108,7 +146,7 @@ class Tries:
             raise Unavailable(f"no capture node can serve; {self.address}: {error!r}") from error
         if isinstance(error, TimeoutError):
             self.silence = min(2 * self.silence, _MAX_SILENCE_FACTOR * nodes.silence)
-        self._at = nodes.preferred = self._at + 1
+        self._at = nodes.preferred = self._at + (error.steps if isinstance(error, Outpaced) else 1)
         self.pause = self._backoff * random.uniform(0.5, 1)
         self._backoff = min(max(2 * self._backoff, 0.01), _MAX_PAUSE)
 

@@ -104,6 +104,24 @@ class FeedTest(unittest.TestCase):
             self.addCleanup(cleanup)
         return self.client([address.format(server.server_port)] * 2, **{"give_up_after": 1, **options})
 
+    def test_a_silent_node_is_left_for_one_that_answers_long_before_its_silence_is_over(self) -> None:
+        def address_of(*connections: list[Any], **options: Any) -> str:
+            client = self.serve(*connections, **options)
+            return str(getattr(client, "inner", client)._nodes.addresses[0])
+
+        silent, also_silent = address_of([A, SILENCE], healthy=False), socket.create_server(("127.0.0.1", 0))
+        self.addCleanup(also_silent.close)
+        sound = address_of([A, B, checkpoint(14, A, B), END])
+        with mock.patch("rangefeed.nodes._ANSWER_SECONDS", 3):  # The machine may be busy.
+            client = self.client([silent, f"127.0.0.1:{also_silent.getsockname()[1]}", sound], silence=600)
+            self.assertEqual(list(client.read()), [A, B, checkpoint(14, A, B)])
+
+    def test_a_quiet_node_that_answers_is_not_left(self) -> None:
+        quiet = self.serve([A, 1.5, B, checkpoint(14, A, B), END])
+        addresses = [getattr(client, "inner", client)._nodes.addresses[0] for client in (quiet, self.serve())]
+        with mock.patch("rangefeed.nodes._LEAST_ANSWER_SECONDS", 60):
+            self.assertEqual(list(self.client(addresses, silence=600, give_up_after=0).read()), [A, B, checkpoint(14, A, B)])
+
     def test_a_stream_that_breaks_in_mid_line_resumes_without_repeats(self) -> None:
         client = self.serve([A, B, b'{"type":"cha'], [A, checkpoint(12, A), B, {"type": "new"}, C, checkpoint(14, B, C), END])
         self.assertEqual(list(client.read()), [A, B, C, checkpoint(14, A, B, C)])

@@ -20,7 +20,7 @@ final class CaptureNodes {
   private static final System.Logger LOG = System.getLogger("io.rangefeed");
   /** A node that sends nothing for SILENCE_MS is left, and the next gets twice as long. */
   private static final int SILENCE_MS = 2_000, MAX_SILENCE_MS = 32_000, MS_BETWEEN_WARNINGS = 10_000, MAX_ERROR_BYTES = 1 << 20;
-  private static final int TOO_MANY_REQUESTS = 429;
+  private static final int TOO_MANY_REQUESTS = 429, ANSWER_MS = 500, LEAST_ANSWER_MS = 100;
 
   private final List<String> addresses;
   /** Null without TLS. */
@@ -65,13 +65,55 @@ final class CaptureNodes {
       HttpURLConnection reply = open(request.apply(deletions));
       try {
         if (reply.getResponseCode() == HttpURLConnection.HTTP_OK) {
-          return new Lines(reply);
+          return new Lines(reply, addresses.stream().distinct().count() > 1 ? fork() : null);
         }
         deletions = deletionsIn(reply);
       } catch (IOException | FeedException failure) {
         reply.disconnect();
         throw failure;
       }
+    }
+  }
+
+  /** Says that a feed's node is silent while another answers, which is so many turns further on. */
+  static final class Outpaced extends IOException {
+    private static final long serialVersionUID = 1;
+    final int steps;
+
+    Outpaced(String other, int steps) {
+      super("the node is silent while " + other + " answers");
+      this.steps = steps;
+    }
+  }
+
+  /**
+   * Returns a failure if another node answers, and the present one does not in twice that time, or else null.
+   * So a quiet feed, a stuck checkpoint or a fault of the reader's own link makes no reader leave.
+   */
+  Outpaced compare() {
+    for (int steps = 1; steps < addresses.size(); steps++) {
+      CaptureNodes other = fork();
+      other.turn += steps;
+      long began = Patience.millis();
+      if (!other.address().equals(address()) && other.answers(ANSWER_MS)) {
+        boolean answers = fork().answers((int) Math.max(2 * (Patience.millis() - began), LEAST_ANSWER_MS));
+        return answers ? null : new Outpaced(other.address(), steps);
+      }
+    }
+    return null;
+  }
+
+  private boolean answers(int withinMs) {
+    silenceMs = withinMs;
+    try {
+      HttpURLConnection reply = open(new Request("/healthz", null));
+      try {
+        return reply.getResponseCode() == HttpURLConnection.HTTP_OK;
+      } finally {
+        reply.disconnect();
+      }
+    } catch (IOException silent) {
+      return false;
     }
   }
 
@@ -145,7 +187,7 @@ final class CaptureNodes {
     if (failure instanceof SocketTimeoutException) {
       silenceMs = Math.min(2 * silenceMs, MAX_SILENCE_MS);
     }
-    turn++;
+    turn += failure instanceof Outpaced outpaced ? outpaced.steps : 1;
     failing = Objects.requireNonNullElseGet(failing, () -> new Patience(giveUpMs));
     if (!failing.pause()) {
       if (Thread.interrupted()) {

@@ -16,10 +16,16 @@ import java.util.List;
  */
 final class Lines implements AutoCloseable {
   private static final int READ_BYTES = 64 << 10, AHEAD_BYTES = 2 << 20;
+  private static final int LEAST_PATIENCE_MS = 150, IDLE_GAP_MS = 250, GAP_MEMORY = 16;
   private static final byte[] CHECKPOINT = "{\"type\":\"checkpoint\"".getBytes(StandardCharsets.US_ASCII);
 
   private final HttpURLConnection reply;
   private final InputStream body;
+  /** Null if there is no other node to compare this one with. */
+  private final CaptureNodes nodes;
+  /** The usual wait for the next lines. */
+  private double gapMs = IDLE_GAP_MS;
+
   private boolean reading;
   /** Lines that have been taken from ahead, so that each needs no lock. */
   private final ArrayDeque<Object> taken = new ArrayDeque<>();
@@ -30,10 +36,12 @@ final class Lines implements AutoCloseable {
   // These are guarded by this.
   private final List<Object> ahead = new ArrayList<>();
   private int aheadBytes;
-  private boolean begun, closed;
+  private long offers;
+  private boolean closed;
   private IOException failure;
 
-  Lines(HttpURLConnection reply) throws IOException {
+  Lines(HttpURLConnection reply, CaptureNodes nodes) throws IOException {
+    this.nodes = nodes;
     this.reply = reply;
     body = reply.getInputStream();
   }
@@ -52,8 +60,8 @@ final class Lines implements AutoCloseable {
 
   /** Waits for some of the body. Only that shows that the headers were not cut short. */
   synchronized void awaitBody() throws IOException, InterruptedException {
-    while (!begun) {
-      awaitReader();
+    while (offers == 0) {
+      awaitReader(0);
     }
   }
 
@@ -78,26 +86,48 @@ final class Lines implements AutoCloseable {
   }
 
   private synchronized void take() throws IOException, InterruptedException {
+    long began = Patience.millis(), patienceMs = nodes == null ? 0 : (long) Math.max(2 * gapMs, LEAST_PATIENCE_MS);
     while (ahead.isEmpty()) {
-      awaitReader();
+      awaitReader(patienceMs);
+      if (patienceMs > 0 && ahead.isEmpty() && Patience.millis() - began >= patienceMs) {
+        patienceMs = 0;
+        long before = offers;
+        start(() -> leaveIfOutpaced(before), "rangefeed-compare");
+      }
     }
+    gapMs += (Math.min(Patience.millis() - began, 2 * gapMs + LEAST_PATIENCE_MS) - gapMs) / GAP_MEMORY;
     taken.addAll(ahead);
     ahead.clear();
     aheadBytes = 0;
     notifyAll();
   }
 
-  private void awaitReader() throws IOException, InterruptedException {
+  private void leaveIfOutpaced(long offersBefore) {
+    IOException found = nodes.compare();
+    synchronized (this) {
+      if (failure == null && offers == offersBefore) {
+        failure = found;
+        notifyAll();
+      }
+    }
+  }
+
+  private static void start(Runnable work, String name) {
+    Thread thread = new Thread(work, name);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Waits for so long, or without a limit if that is 0. */
+  private void awaitReader(long ms) throws IOException, InterruptedException {
     if (failure != null) {
       throw failure;
     }
     if (!reading) {
       reading = true;
-      Thread reader = new Thread(this::read, "rangefeed-feed");
-      reader.setDaemon(true);
-      reader.start();
+      start(this::read, "rangefeed-feed");
     }
-    wait();
+    wait(ms);
   }
 
   private void read() {
@@ -161,7 +191,7 @@ final class Lines implements AutoCloseable {
   }
 
   private synchronized boolean offer(List<Object> whole, int bytes) throws InterruptedException {
-    begun = true;
+    offers++;
     ahead.addAll(whole);
     aheadBytes += bytes;
     checkpointsArrived += whole.stream().filter(Lines::isCheckpoint).count();
