@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
@@ -91,6 +93,35 @@ scrape_configs:
 	}
 }
 
+// aboutTheMachine matches the alerts that a busy machine may rightly raise.
+const aboutTheMachine = `"Rangefeed(DiskSlow|DiskFilling|StoreStandsOut|CheckpointLagHigh|CommitsSlow)"`
+
+func TestAClusterWithoutZonesRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Captures: 1, TLS: true})
+	ask := startPrometheus(t, c, must(certs.Open(must(c.Issue(certs.Identity{Role: certs.Monitor, Name: "prometheus"})))))
+	ca, cert, key := must(certs.Open(c.AdminCerts)).Files()
+	db := must(kv.Connect(t.Context(), kv.Config{Control: c.ControlAddrs(), CA: ca, Cert: cert, Key: key}))
+	defer db.Close()
+	answered := func(query string) {
+		t.Helper()
+		eventually(t, func() error {
+			_, err := db.Write(t.Context(), kv.Write{Key: []byte("load/1")})
+			return cmp.Or(err, ask(query))
+		})
+	}
+	// The rules have run on all nodes' metrics by then. ALERTS has pending ones too.
+	answered(fmt.Sprintf("count(count_over_time(up[1m]) > 3) == %d and sum(up) == %[1]d", len(c.Nodes())))
+	answered(`absent(ALERTS{alertname!~` + aboutTheMachine + `})`)
+	answered(`count(rangefeed_control_store_stands_out == 0) == 3`)
+
+	// The alerts on latency judge five minutes, and so would remember any stall of this machine. Their rules must be quiet in some few seconds that have commits.
+	for _, alert := range []string{"RangefeedCheckpointLagHigh", "RangefeedCommitsSlow"} {
+		measured := regexp.MustCompile(`alert: ` + alert + `\s+expr: (.*) > ([\d.]+)\n`).FindStringSubmatch(read(alertsFile))
+		answered(strings.ReplaceAll(measured[1], "[5m]", "[3s]") + " <= " + measured[2])
+	}
+}
+
 func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{Controls: 3, Captures: 2, Zones: 3, TLS: true})
 	feed := must(client.New(client.Config{Addresses: c.CaptureAddrs(), Certs: c.AdminCerts}))
@@ -128,10 +159,10 @@ func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
 	// The alerts left out are about the machine that runs the test. ALERTS has pending ones too. Three control nodes report each sink.
 	answered(`count(rangefeed_control_sink_state{state="running"}) == 2 * 3`)
 	answered(`count(rangefeed_control_consumer_lag_seconds{consumer=~"warehouse|ledger|ledger.periods"} > 40 * 60) == 3 * 3`)
-	answered(`absent(ALERTS{alertname!~"Rangefeed(DiskSlow|DiskFilling|StoreStandsOut|CheckpointLagHigh|CommitsSlow)"})`)
+	answered(`absent(ALERTS{alertname!~` + aboutTheMachine + `})`)
 	check(t, feed.Ack(t.Context(), "no-sink", hourly.from))
 	answered(`ALERTS{alertname="RangefeedConsumerBehind", consumer="no-sink"}`)
-	if ask(`ALERTS{consumer!="no-sink", alertname!~"Rangefeed(DiskSlow|DiskFilling|StoreStandsOut|CheckpointLagHigh|CommitsSlow)"}`) == nil {
+	if ask(`ALERTS{consumer!="no-sink", alertname!~`+aboutTheMachine+`}`) == nil {
 		t.Error("a healthy hourly sink raises an alert")
 	}
 	hourly.fail(t)

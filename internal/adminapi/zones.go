@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // A Zone is one zone's line of Status.
@@ -68,5 +70,9 @@ func (s *Status) DescribeUnzoned() string {
 	if len(s.Unzoned) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("NOT IN FORCE until every store has one: restart %d with --zone, or remove them, such as %v", len(s.Unzoned), s.Unzoned[:min(len(s.Unzoned), shown)])
+	advice := "restart %d with --zone, or remove them"
+	if s.ClusterVersion < uint32(version.Fourth) {
+		advice = "finalize the upgrade, which tells control the zones that %d may have been given already"
+	}
+	return fmt.Sprintf("NOT IN FORCE until every store has one: "+advice+", such as %v", len(s.Unzoned), s.Unzoned[:min(len(s.Unzoned), shown)])
 }

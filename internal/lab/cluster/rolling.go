@@ -9,7 +9,12 @@ import (
 
 // AwaitPermit waits until control allows the node to be stopped.
 func (n *Node) AwaitPermit(ctx context.Context, admin *client.Admin) error {
-	_, err := admin.AwaitPermits(ctx, client.PermitRequest{Nodes: []string{n.Addr()}, Holder: "lab"}, func(error) {})
+	return n.AwaitPermitWhile(ctx, admin, func(error) {})
+}
+
+// AwaitPermitWhile is AwaitPermit, and calls refused after each refusal.
+func (n *Node) AwaitPermitWhile(ctx context.Context, admin *client.Admin, refused func(error)) error {
+	_, err := admin.AwaitPermits(ctx, client.PermitRequest{Nodes: []string{n.Addr()}, Holder: "lab"}, refused)
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}

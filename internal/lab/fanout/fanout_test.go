@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -165,9 +166,12 @@ func ofTenants(tenants int, from *client.Timestamp) func(int) client.Options {
 
 // captureSeconds returns the CPU time of the capture node.
 func (s *site) captureSeconds() (seconds float64) {
+	if runtime.GOOS != "linux" {
+		s.Skip("it reads CPU times from /proc")
+	}
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", s.Captures[0].PID()))
-	if err != nil {
-		s.Skip(err)
+	if err != nil || !s.Captures[0].Running() {
+		s.Fatal("the capture node has ended", err)
 	}
 	for _, field := range strings.Fields(string(stat))[13:15] {
 		ticks, _ := strconv.ParseFloat(field, 64)

@@ -44,6 +44,9 @@ type victim struct {
 	// mayExitUntil excuses an exit that a full disk caused. busy guards it.
 	mayExitUntil time.Time
 
+	// permittedRun is the last that Upgrade has ended with a permit. Only Upgrade uses it.
+	permittedRun uint64
+
 	gate Gate
 
 	seamMu   sync.Mutex

@@ -48,8 +48,20 @@ func (r *Rig) Upgrade(ctx context.Context, plan Plan, previous string, patience 
 	})
 }
 
+// awaitPermit meanwhile releases each permit whose node has since been given an old disk from before its stop.
+// Such a node seems only to have crashed, so its permit rightly stands until somebody releases it.
+func (t *turn) awaitPermit(admin *client.Admin, v *victim) error {
+	return v.AwaitPermitWhile(t.ctx, admin, func(error) {
+		for _, other := range t.victims {
+			if other.permittedRun != 0 && other.permittedRun == node.UnendedRun(other.Dir) && other.ReleasePermit(t.ctx, admin) == nil {
+				other.permittedRun = 0
+			}
+		}
+	})
+}
+
 func (t *turn) swapBinary(admin *client.Admin, v *victim, binary string) error {
-	if err := v.AwaitPermit(t.ctx, admin); err != nil {
+	if err := t.awaitPermit(admin, v); err != nil {
 		return err
 	}
 	t.did("%s goes forward", v.Name)
@@ -58,6 +70,7 @@ func (t *turn) swapBinary(admin *client.Admin, v *victim, binary string) error {
 	}
 	var unplanned bool // Another fault may have ended the node, or started it too lately to take the signal.
 	err := t.own([]*victim{v}, func() error {
+		v.permittedRun = node.UnendedRun(v.Dir)
 		v.Stop()
 		v.Binary, unplanned = binary, node.UnendedRun(v.Dir) != 0
 		return nil
