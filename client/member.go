@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -135,15 +136,18 @@ func (m *Member) run(ctx context.Context) {
 
 func (m *Member) report(ctx context.Context, leave bool) error {
 	var sentAt time.Time
-	// Each try says what is true by then, and its lease runs from then.
-	a, err := call(ctx, m.client, func(feed pb.FeedClient, ctx context.Context, _ struct{}, opts ...grpc.CallOption) (*pb.GroupAssignment, error) {
-		m.mu.Lock()
-		n := m.next
-		report := &pb.GroupReport{Group: n.Group, Worker: n.Worker, Epoch: n.Epoch, Done: n.Done, Yield: n.Yield, Leave: leave, KeyPart: n.KeyPart, IfNew: n.IfNew, CrewSize: n.CrewSize}
-		m.mu.Unlock()
-		sentAt = time.Now()
-		return feed.ReportToGroup(ctx, &pb.FeedGroupReport{Report: report, Keys: m.keys}, opts...)
-	}, struct{}{})
+	var a *pb.GroupAssignment
+	err := counted(func(deletions uint64) (err error) {
+		// Each try says what is true by then, and its lease runs from then.
+		a, err = call(ctx, m.client, func(feed pb.FeedClient, ctx context.Context, _ struct{}, opts ...grpc.CallOption) (*pb.GroupAssignment, error) {
+			m.mu.Lock()
+			report := proto.CloneOf(m.next)
+			m.mu.Unlock()
+			report.Leave, report.Deletions, sentAt = leave, &deletions, time.Now()
+			return feed.ReportToGroup(ctx, &pb.FeedGroupReport{Report: report, Keys: m.keys}, opts...)
+		}, struct{}{})
+		return err
+	})
 	if err != nil || leave {
 		return err
 	}

@@ -111,6 +111,29 @@ func checkOwners(t *testing.T, all []delivery) {
 	}
 }
 
+func TestPythonAndJavaMakeAGroupAgainThatHasBeenDeleted(t *testing.T) {
+	t.Parallel()
+	python, l := installPackage(t), startLabOf(t, cluster.Config{Captures: 1})
+	nodes, script := strings.Join(l.CaptureAddrs(), ","), outside.Root("integration", "python", "work.py")
+	must(t, l.commit(t.Context(), map[string]string{"load/t/a": "0"}))
+	must(t, l.feed.Ack(t.Context(), "eta", l.now(t)))
+	for _, startWorker := range []func() *process{
+		func() *process { return python(script, nodes, "blocking") },
+		func() *process { return python(script, nodes, "asyncio") },
+		func() *process { return start(t, outside.Java("tikv", "Work", nodes)) },
+	} {
+		must(t, l.feed.DeleteConsumer(t.Context(), "eta"))
+		worker := startWorker()
+		eventually(t, "the worker gets its row", func() error {
+			if !strings.Contains(worker.output(), "load/t/a 0") {
+				return fmt.Errorf("it has said %q", worker.output())
+			}
+			return nil
+		})
+		worker.kill()
+	}
+}
+
 func TestAGroupOfAllClientsHasNoGapAndNoSecondOwnerThroughFaults(t *testing.T) {
 	t.Parallel()
 	for name, shards := range map[string]int{"one shard": 1, "two shards": 2} {

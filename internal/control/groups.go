@@ -39,8 +39,14 @@ func (s service) ReportToGroup(ctx context.Context, req *pb.ReportToGroupRequest
 		if name := req.Report.Group; req.Report.CrewSize == 0 && horizon.Find(r, name).GetOwner() == 0 && sinks.Uses(s.sinks.Local(), name) {
 			return status.Error(codes.FailedPrecondition, pb.NameOfSink(name).Error())
 		}
+		if name := req.Report.Group; req.Report.CrewSize == 0 && req.Report.Epoch == 0 && !req.Report.Leave && horizon.Find(r, name).GetGroup() == nil {
+			if found := horizon.Deletions(r, name); found != req.Deletions {
+				resp = &pb.ReportToGroupResponse{Deletions: found, Deleted: horizon.WasDeleted(r, name)}
+				return nil
+			}
+		}
 		assignment, err := horizon.Report(r, req, now)
-		resp = &pb.ReportToGroupResponse{Assignment: assignment}
+		resp = &pb.ReportToGroupResponse{Assignment: assignment, Deletions: req.Deletions}
 		old, tooOld := errors.AsType[*timestamp.TooOldError](err)
 		switch {
 		case tooOld:

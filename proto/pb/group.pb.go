@@ -95,7 +95,9 @@ type GroupReport struct {
 	// Where a group begins if its name does not exist: "snapshot", "now" or a timestamp.
 	IfNew string `protobuf:"bytes,8,opt,name=if_new,json=ifNew,proto3" json:"if_new,omitempty"`
 	// Unless it is 0, the report is to the Crew of this name and size, and says nothing of keys or checkpoints.
-	CrewSize      uint32 `protobuf:"varint,9,opt,name=crew_size,json=crewSize,proto3" json:"crew_size,omitempty"`
+	CrewSize uint32 `protobuf:"varint,9,opt,name=crew_size,json=crewSize,proto3" json:"crew_size,omitempty"`
+	// The name's count of deletions. A first report makes no group without it, once the name has been deleted, since it may be late.
+	Deletions     *uint64 `protobuf:"varint,10,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *GroupReport) GetIfNew() string {
 func (x *GroupReport) GetCrewSize() uint32 {
 	if x != nil {
 		return x.CrewSize
+	}
+	return 0
+}
+
+func (x *GroupReport) GetDeletions() uint64 {
+	if x != nil && x.Deletions != nil {
+		return *x.Deletions
 	}
 	return 0
 }
@@ -334,8 +343,10 @@ type ReportToGroupRequest struct {
 	// As in Hold. It covers the group's keys and its KeyPart.
 	Owner uint64 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Where the group begins if it is new. Without this, an unknown name is refused.
-	Begin         *uint64 `protobuf:"varint,3,opt,name=begin,proto3,oneof" json:"begin,omitempty"`
-	Snapshot      bool    `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Begin    *uint64 `protobuf:"varint,3,opt,name=begin,proto3,oneof" json:"begin,omitempty"`
+	Snapshot bool    `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// As in AckHoldRequest. It matters only to a first report that would make the group.
+	Deletions     uint64 `protobuf:"varint,5,opt,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,13 +409,23 @@ func (x *ReportToGroupRequest) GetSnapshot() bool {
 	return false
 }
 
+func (x *ReportToGroupRequest) GetDeletions() uint64 {
+	if x != nil {
+		return x.Deletions
+	}
+	return 0
+}
+
 type ReportToGroupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// There is none if the group does not exist, or its checkpoint is too old.
 	Assignment *GroupAssignment `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Set if the horizon has passed that checkpoint.
-	Horizon       uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	TooOld        uint64 `protobuf:"varint,3,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
+	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	TooOld  uint64 `protobuf:"varint,3,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
+	// As in AckHoldResponse.
+	Deletions     uint64 `protobuf:"varint,4,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	Deleted       bool   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +479,20 @@ func (x *ReportToGroupResponse) GetTooOld() uint64 {
 		return x.TooOld
 	}
 	return 0
+}
+
+func (x *ReportToGroupResponse) GetDeletions() uint64 {
+	if x != nil {
+		return x.Deletions
+	}
+	return 0
+}
+
+func (x *ReportToGroupResponse) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 // GroupRecord is what control keeps beside a group's hold.
@@ -717,7 +752,7 @@ const file_group_proto_rawDesc = "" +
 	"\vgroup.proto\x12\frangefeed.v1\"=\n" +
 	"\aKeyPart\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\rR\x05parts\x12\x1c\n" +
-	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xf7\x01\n" +
+	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xa8\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\x12\x14\n" +
@@ -727,7 +762,11 @@ const file_group_proto_rawDesc = "" +
 	"\x05leave\x18\x06 \x01(\bR\x05leave\x120\n" +
 	"\bkey_part\x18\a \x01(\v2\x15.rangefeed.v1.KeyPartR\akeyPart\x12\x15\n" +
 	"\x06if_new\x18\b \x01(\tR\x05ifNew\x12\x1b\n" +
-	"\tcrew_size\x18\t \x01(\rR\bcrewSize\"\x9c\x01\n" +
+	"\tcrew_size\x18\t \x01(\rR\bcrewSize\x12!\n" +
+	"\tdeletions\x18\n" +
+	" \x01(\x04H\x00R\tdeletions\x88\x01\x01B\f\n" +
+	"\n" +
+	"_deletions\"\x9c\x01\n" +
 	"\x0fGroupAssignment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05slots\x18\x02 \x01(\v2\x17.rangefeed.v1.FeedSlotsR\x05slots\x12\x14\n" +
@@ -739,19 +778,22 @@ const file_group_proto_rawDesc = "" +
 	"\bkey_part\x18\x02 \x01(\v2\x15.rangefeed.v1.KeyPartR\akeyPart\x1a0\n" +
 	"\x04Slot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
-	"\x04done\x18\x02 \x01(\x04R\x04done\"\xa0\x01\n" +
+	"\x04done\x18\x02 \x01(\x04R\x04done\"\xbe\x01\n" +
 	"\x14ReportToGroupRequest\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.rangefeed.v1.GroupReportR\x06report\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x19\n" +
 	"\x05begin\x18\x03 \x01(\x04H\x00R\x05begin\x88\x01\x01\x12\x1a\n" +
-	"\bsnapshot\x18\x04 \x01(\bR\bsnapshotB\b\n" +
-	"\x06_begin\"\x89\x01\n" +
+	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\x12\x1c\n" +
+	"\tdeletions\x18\x05 \x01(\x04R\tdeletionsB\b\n" +
+	"\x06_begin\"\xc1\x01\n" +
 	"\x15ReportToGroupResponse\x12=\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1d.rangefeed.v1.GroupAssignmentR\n" +
 	"assignment\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x17\n" +
-	"\atoo_old\x18\x03 \x01(\x04R\x06tooOld\"\xe5\x01\n" +
+	"\atoo_old\x18\x03 \x01(\x04R\x06tooOld\x12\x1c\n" +
+	"\tdeletions\x18\x04 \x01(\x04R\tdeletions\x12\x18\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\"\xe5\x01\n" +
 	"\vGroupRecord\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .rangefeed.v1.GroupRecord.WorkerR\aworkers\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x04R\x04done\x12\x14\n" +
@@ -812,6 +854,7 @@ func file_group_proto_init() {
 	if File_group_proto != nil {
 		return
 	}
+	file_group_proto_msgTypes[1].OneofWrappers = []any{}
 	file_group_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

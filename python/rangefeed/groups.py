@@ -107,10 +107,10 @@ class BaseWorker(ABC):
     def _is_absent(self) -> bool:
         return (left_at := self._left_at) is not None and time.monotonic() - left_at > _MAX_ABSENCE
 
-    def _report(self, leave: bool = False) -> Call[Standing]:
+    def _report(self, leave: bool = False, deletions: int = 0) -> Call[Standing]:
         query, sent_at = dict(self._report_query), time.monotonic()
         epoch, (said_in, done, yielded) = self._standing.assignment.epoch, self._said
-        query |= {"epoch": str(epoch), "leave": str(leave).lower()}
+        query |= {"epoch": str(epoch), "leave": str(leave).lower(), "deletions": str(deletions)}
         if said_in == epoch:
             query |= {"done": str(done), "yield": str(yielded).lower()}
 
@@ -118,4 +118,4 @@ class BaseWorker(ABC):
             feed: Query = {"from": reply["from"], "slots": reply["slots"], "snapshot": str(reply["snapshot"]).lower()}
             return Standing(Assignment(int(reply["epoch"]), tuple(reply["owns"])), feed, reply["yield"], sent_at + LEASE)
 
-        return Call("POST", calls.with_query(self._path, query), decode)
+        return Call("POST", calls.with_query(self._path, query), decode, recount=lambda count: self._report(leave, count))

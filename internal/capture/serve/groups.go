@@ -119,6 +119,7 @@ func (s *Server) postReport(w http.ResponseWriter, r *http.Request) error {
 	report := &pb.GroupReport{Group: r.PathValue("name"), KeyPart: &pb.KeyPart{}}
 	keys, partition := q.KeyFilter()
 	report.IfNew, _ = q.String("if_new")
+	report.Deletions = deletionsOf(q)
 	parts, _ := q.Uint("parts")
 	separator, given := q.Bytes("separator")
 	if report.KeyPart.Parts, report.KeyPart.Separator = uint32(min(parts, 1<<16)), separator; !given && parts > 0 {

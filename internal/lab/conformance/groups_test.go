@@ -99,4 +99,14 @@ func TestWorkersOverHTTPHandSlotsOverAtACheckpointAndCannotMoveEachOthers(t *tes
 		}
 	}
 	s.call(s.capture, "GET /v1/consumers/eta").is(404)
+
+	// A late copy of a first report would make the group begin now, and its next workers would never get the snapshot that they ask for.
+	const late = "POST /v1/groups/eta/report?prefix=load/&if_new=now&worker=late"
+	s.call(s.capture, late).names(409, "count of deletions")
+	s.call(s.capture, late+"&deletions=0").names(409, "count of deletions")
+	s.call(s.capture, "GET /v1/consumers/eta").is(404)
+	s.call(s.capture, "POST /v1/groups/eta.sibling/report?if_new=now&worker=first").is(200)
+	anew := must(feed.Join(s.context(), client.Group{Name: "eta", Keys: client.Keys{Prefix: []byte("load/")}, IfNew: client.BeginNow}, client.WorkerOptions{}))
+	defer anew.Close()
+	s.call(s.capture, "POST /v1/groups/eta/report?prefix=load/&worker=second").is(200)
 }

@@ -230,7 +230,10 @@ public final class Worker implements AutoCloseable {
       if (last.epoch == epoch) {
         now.putAll(Map.of("done", List.of(Long.toString(last.done)), "yield", List.of(Boolean.toString(last.yielded))));
       }
-      try (Lines reply = nodes.send(deletions -> new CaptureNodes.Request(Feed.withQuery(path, now), ""))) {
+      try (Lines reply = nodes.send(deletions -> {
+        now.put("deletions", List.of(Long.toString(deletions)));
+        return new CaptureNodes.Request(Feed.withQuery(path, now), "");
+      })) {
         JsonObject answer = JsonParser.parseString(new String(reply.whole(), StandardCharsets.UTF_8)).getAsJsonObject();
         nodes.served();
         nodes.advanced();
