@@ -60,6 +60,13 @@ func (s decisionsService) Follow(req *pb.FollowDecisionsRequest, stream pb.Decis
 	return unavailable(s.oracle.Decisions().Follow(req, stream))
 }
 
+func (s decisionsService) Relay(req *pb.RelayRequest, stream pb.Decisions_RelayServer) error {
+	if err := s.serving(); err != nil {
+		return unavailable(err)
+	}
+	return unavailable(s.oracle.Decisions().Relay(req, stream))
+}
+
 func (s decisionsService) Replicate(stream pb.Decisions_ReplicateServer) error {
 	if err := s.syncVersion(); err != nil {
 		return unavailable(err)

@@ -41,6 +41,8 @@ func (l *Link) FollowDecisions(ctx context.Context, take func(*sequence.Batch)) 
 
 func (l *Link) followDecisionsAt(ctx context.Context, c *control, take func(*sequence.Batch)) error {
 	ctx, cancel := context.WithCancel(ctx)
+	relays := l.relaysFor(ctx, c)
+	defer relays.streams.Wait()
 	defer cancel()
 	stream, err := pb.NewDecisionsClient(c.conn).Follow(ctx, &pb.FollowDecisionsRequest{ClusterId: l.ClusterID()}, grpc.WaitForReady(true))
 	if err != nil {
@@ -54,7 +56,13 @@ func (l *Link) followDecisionsAt(ctx context.Context, c *control, take func(*seq
 		if c.refused.Load() {
 			return errControlRefused
 		}
-		for _, sent := range m.Batches {
+		for _, e := range m.Entries {
+			sent := e.Batch
+			if sent == nil {
+				if sent = relays.fetch(e, m); sent == nil {
+					continue
+				}
+			}
 			b, err := sequence.BatchOf(sent)
 			if err != nil {
 				return err

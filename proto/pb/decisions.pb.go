@@ -402,6 +402,138 @@ func (x *DecisionBatches) GetBatches() []*DecisionBatch {
 	return nil
 }
 
+type DecisionNews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An entry has either a batch, or the segment and number of a large one, which any control node can relay.
+	Entries []*LogEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Whether to ask for the tags of large batches.
+	Tagged bool `protobuf:"varint,3,opt,name=tagged,proto3" json:"tagged,omitempty"`
+	// The caller's place among this node's followers, by which they spread themselves over the other nodes.
+	Turn          uint32 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionNews) Reset() {
+	*x = DecisionNews{}
+	mi := &file_decisions_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionNews) ProtoMessage() {}
+
+func (x *DecisionNews) ProtoReflect() protoreflect.Message {
+	mi := &file_decisions_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionNews.ProtoReflect.Descriptor instead.
+func (*DecisionNews) Descriptor() ([]byte, []int) {
+	return file_decisions_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DecisionNews) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *DecisionNews) GetTagged() bool {
+	if x != nil {
+		return x.Tagged
+	}
+	return false
+}
+
+func (x *DecisionNews) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+type RelayRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Segment   uint64                 `protobuf:"fixed64,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The first batch that is wanted. Follow has named it.
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Tagged        bool   `protobuf:"varint,4,opt,name=tagged,proto3" json:"tagged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_decisions_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_decisions_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_decisions_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RelayRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetTagged() bool {
+	if x != nil {
+		return x.Tagged
+	}
+	return false
+}
+
 // A DecisionOffer is a capture node's batches that the stores may not have committed. It has none until they are wanted.
 type DecisionOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +545,7 @@ type DecisionOffer struct {
 
 func (x *DecisionOffer) Reset() {
 	*x = DecisionOffer{}
-	mi := &file_decisions_proto_msgTypes[5]
+	mi := &file_decisions_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +557,7 @@ func (x *DecisionOffer) String() string {
 func (*DecisionOffer) ProtoMessage() {}
 
 func (x *DecisionOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[5]
+	mi := &file_decisions_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +570,7 @@ func (x *DecisionOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionOffer.ProtoReflect.Descriptor instead.
 func (*DecisionOffer) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{5}
+	return file_decisions_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DecisionOffer) GetAddress() string {
@@ -474,7 +606,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_decisions_proto_msgTypes[6]
+	mi := &file_decisions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +618,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[6]
+	mi := &file_decisions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +631,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{6}
+	return file_decisions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogSegment) GetId() uint64 {
@@ -557,7 +689,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_decisions_proto_msgTypes[7]
+	mi := &file_decisions_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +701,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[7]
+	mi := &file_decisions_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +714,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{7}
+	return file_decisions_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogEntry) GetSegment() uint64 {
@@ -622,7 +754,7 @@ type LogAppend struct {
 
 func (x *LogAppend) Reset() {
 	*x = LogAppend{}
-	mi := &file_decisions_proto_msgTypes[8]
+	mi := &file_decisions_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +766,7 @@ func (x *LogAppend) String() string {
 func (*LogAppend) ProtoMessage() {}
 
 func (x *LogAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[8]
+	mi := &file_decisions_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +779,7 @@ func (x *LogAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAppend.ProtoReflect.Descriptor instead.
 func (*LogAppend) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{8}
+	return file_decisions_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogAppend) GetClusterId() uint64 {
@@ -700,7 +832,7 @@ type LogReceipt struct {
 
 func (x *LogReceipt) Reset() {
 	*x = LogReceipt{}
-	mi := &file_decisions_proto_msgTypes[9]
+	mi := &file_decisions_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +844,7 @@ func (x *LogReceipt) String() string {
 func (*LogReceipt) ProtoMessage() {}
 
 func (x *LogReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[9]
+	mi := &file_decisions_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +857,7 @@ func (x *LogReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReceipt.ProtoReflect.Descriptor instead.
 func (*LogReceipt) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{9}
+	return file_decisions_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogReceipt) GetHeads() map[uint64]uint64 {
@@ -789,7 +921,17 @@ const file_decisions_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\"H\n" +
 	"\x0fDecisionBatches\x125\n" +
-	"\abatches\x18\x01 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\"`\n" +
+	"\abatches\x18\x01 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\"l\n" +
+	"\fDecisionNews\x120\n" +
+	"\aentries\x18\x02 \x03(\v2\x16.rangefeed.v1.LogEntryR\aentries\x12\x16\n" +
+	"\x06tagged\x18\x03 \x01(\bR\x06tagged\x12\x12\n" +
+	"\x04turn\x18\x04 \x01(\rR\x04turn\"w\n" +
+	"\fRelayRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06tagged\x18\x04 \x01(\bR\x06tagged\"`\n" +
 	"\rDecisionOffer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\abatches\x18\x02 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\"\x88\x01\n" +
@@ -826,9 +968,10 @@ const file_decisions_proto_rawDesc = "" +
 	"\n" +
 	"HeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa0\x01\n" +
-	"\tDecisions\x12O\n" +
-	"\x06Follow\x12$.rangefeed.v1.FollowDecisionsRequest\x1a\x1d.rangefeed.v1.DecisionBatches0\x01\x12B\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xdc\x01\n" +
+	"\tDecisions\x12L\n" +
+	"\x06Follow\x12$.rangefeed.v1.FollowDecisionsRequest\x1a\x1a.rangefeed.v1.DecisionNews0\x01\x12=\n" +
+	"\x05Relay\x12\x1a.rangefeed.v1.RelayRequest\x1a\x16.rangefeed.v1.LogEntry0\x01\x12B\n" +
 	"\tReplicate\x12\x17.rangefeed.v1.LogAppend\x1a\x18.rangefeed.v1.LogReceipt(\x010\x01B)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
@@ -844,7 +987,7 @@ func file_decisions_proto_rawDescGZIP() []byte {
 }
 
 var file_decisions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_decisions_proto_goTypes = []any{
 	(DecisionLog_Mode)(0),          // 0: rangefeed.v1.DecisionLog.Mode
 	(*DecisionLog)(nil),            // 1: rangefeed.v1.DecisionLog
@@ -852,33 +995,38 @@ var file_decisions_proto_goTypes = []any{
 	(*Guard)(nil),                  // 3: rangefeed.v1.Guard
 	(*FollowDecisionsRequest)(nil), // 4: rangefeed.v1.FollowDecisionsRequest
 	(*DecisionBatches)(nil),        // 5: rangefeed.v1.DecisionBatches
-	(*DecisionOffer)(nil),          // 6: rangefeed.v1.DecisionOffer
-	(*LogSegment)(nil),             // 7: rangefeed.v1.LogSegment
-	(*LogEntry)(nil),               // 8: rangefeed.v1.LogEntry
-	(*LogAppend)(nil),              // 9: rangefeed.v1.LogAppend
-	(*LogReceipt)(nil),             // 10: rangefeed.v1.LogReceipt
-	nil,                            // 11: rangefeed.v1.LogAppend.HeadsEntry
-	nil,                            // 12: rangefeed.v1.LogReceipt.HeadsEntry
+	(*DecisionNews)(nil),           // 6: rangefeed.v1.DecisionNews
+	(*RelayRequest)(nil),           // 7: rangefeed.v1.RelayRequest
+	(*DecisionOffer)(nil),          // 8: rangefeed.v1.DecisionOffer
+	(*LogSegment)(nil),             // 9: rangefeed.v1.LogSegment
+	(*LogEntry)(nil),               // 10: rangefeed.v1.LogEntry
+	(*LogAppend)(nil),              // 11: rangefeed.v1.LogAppend
+	(*LogReceipt)(nil),             // 12: rangefeed.v1.LogReceipt
+	nil,                            // 13: rangefeed.v1.LogAppend.HeadsEntry
+	nil,                            // 14: rangefeed.v1.LogReceipt.HeadsEntry
 }
 var file_decisions_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.DecisionLog.mode:type_name -> rangefeed.v1.DecisionLog.Mode
 	3,  // 1: rangefeed.v1.DecisionBatch.guards:type_name -> rangefeed.v1.Guard
 	2,  // 2: rangefeed.v1.DecisionBatches.batches:type_name -> rangefeed.v1.DecisionBatch
-	2,  // 3: rangefeed.v1.DecisionOffer.batches:type_name -> rangefeed.v1.DecisionBatch
-	2,  // 4: rangefeed.v1.LogEntry.batch:type_name -> rangefeed.v1.DecisionBatch
-	11, // 5: rangefeed.v1.LogAppend.heads:type_name -> rangefeed.v1.LogAppend.HeadsEntry
-	8,  // 6: rangefeed.v1.LogAppend.entries:type_name -> rangefeed.v1.LogEntry
-	12, // 7: rangefeed.v1.LogReceipt.heads:type_name -> rangefeed.v1.LogReceipt.HeadsEntry
-	8,  // 8: rangefeed.v1.LogReceipt.entries:type_name -> rangefeed.v1.LogEntry
-	4,  // 9: rangefeed.v1.Decisions.Follow:input_type -> rangefeed.v1.FollowDecisionsRequest
-	9,  // 10: rangefeed.v1.Decisions.Replicate:input_type -> rangefeed.v1.LogAppend
-	5,  // 11: rangefeed.v1.Decisions.Follow:output_type -> rangefeed.v1.DecisionBatches
-	10, // 12: rangefeed.v1.Decisions.Replicate:output_type -> rangefeed.v1.LogReceipt
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 3: rangefeed.v1.DecisionNews.entries:type_name -> rangefeed.v1.LogEntry
+	2,  // 4: rangefeed.v1.DecisionOffer.batches:type_name -> rangefeed.v1.DecisionBatch
+	2,  // 5: rangefeed.v1.LogEntry.batch:type_name -> rangefeed.v1.DecisionBatch
+	13, // 6: rangefeed.v1.LogAppend.heads:type_name -> rangefeed.v1.LogAppend.HeadsEntry
+	10, // 7: rangefeed.v1.LogAppend.entries:type_name -> rangefeed.v1.LogEntry
+	14, // 8: rangefeed.v1.LogReceipt.heads:type_name -> rangefeed.v1.LogReceipt.HeadsEntry
+	10, // 9: rangefeed.v1.LogReceipt.entries:type_name -> rangefeed.v1.LogEntry
+	4,  // 10: rangefeed.v1.Decisions.Follow:input_type -> rangefeed.v1.FollowDecisionsRequest
+	7,  // 11: rangefeed.v1.Decisions.Relay:input_type -> rangefeed.v1.RelayRequest
+	11, // 12: rangefeed.v1.Decisions.Replicate:input_type -> rangefeed.v1.LogAppend
+	6,  // 13: rangefeed.v1.Decisions.Follow:output_type -> rangefeed.v1.DecisionNews
+	10, // 14: rangefeed.v1.Decisions.Relay:output_type -> rangefeed.v1.LogEntry
+	12, // 15: rangefeed.v1.Decisions.Replicate:output_type -> rangefeed.v1.LogReceipt
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_decisions_proto_init() }
@@ -892,7 +1040,7 @@ func file_decisions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_decisions_proto_rawDesc), len(file_decisions_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Decisions_Follow_FullMethodName    = "/rangefeed.v1.Decisions/Follow"
+	Decisions_Relay_FullMethodName     = "/rangefeed.v1.Decisions/Relay"
 	Decisions_Replicate_FullMethodName = "/rangefeed.v1.Decisions/Replicate"
 )
 
@@ -31,9 +32,12 @@ const (
 //
 // Decisions is served by every control node.
 type DecisionsClient interface {
-	// Follow is for capture nodes. It sends each batch that this node decides from now on, once the batch is durable.
+	// Follow is for capture nodes. It sends or names each batch that this node decides from now on, once the batch is durable.
 	// So it is silent while this node is not the oracle. A caller that falls behind misses batches.
-	Follow(ctx context.Context, in *FollowDecisionsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DecisionBatches], error)
+	Follow(ctx context.Context, in *FollowDecisionsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DecisionNews], error)
+	// Relay is for capture nodes too. It sends the large batches of one segment, which Follow only names, as this node syncs them.
+	// Such a batch is not durable until Follow has named it. Relay fails if this node has given up a batch that is due.
+	Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogEntry], error)
 	// Replicate is how the oracle keeps another control node's copy of the log. The first message shuts out all earlier epochs.
 	Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LogAppend, LogReceipt], error)
 }
@@ -46,13 +50,13 @@ func NewDecisionsClient(cc grpc.ClientConnInterface) DecisionsClient {
 	return &decisionsClient{cc}
 }
 
-func (c *decisionsClient) Follow(ctx context.Context, in *FollowDecisionsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DecisionBatches], error) {
+func (c *decisionsClient) Follow(ctx context.Context, in *FollowDecisionsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DecisionNews], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Decisions_ServiceDesc.Streams[0], Decisions_Follow_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[FollowDecisionsRequest, DecisionBatches]{ClientStream: stream}
+	x := &grpc.GenericClientStream[FollowDecisionsRequest, DecisionNews]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -63,11 +67,30 @@ func (c *decisionsClient) Follow(ctx context.Context, in *FollowDecisionsRequest
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Decisions_FollowClient = grpc.ServerStreamingClient[DecisionBatches]
+type Decisions_FollowClient = grpc.ServerStreamingClient[DecisionNews]
+
+func (c *decisionsClient) Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogEntry], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Decisions_ServiceDesc.Streams[1], Decisions_Relay_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RelayRequest, LogEntry]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Decisions_RelayClient = grpc.ServerStreamingClient[LogEntry]
 
 func (c *decisionsClient) Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LogAppend, LogReceipt], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Decisions_ServiceDesc.Streams[1], Decisions_Replicate_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Decisions_ServiceDesc.Streams[2], Decisions_Replicate_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +107,12 @@ type Decisions_ReplicateClient = grpc.BidiStreamingClient[LogAppend, LogReceipt]
 //
 // Decisions is served by every control node.
 type DecisionsServer interface {
-	// Follow is for capture nodes. It sends each batch that this node decides from now on, once the batch is durable.
+	// Follow is for capture nodes. It sends or names each batch that this node decides from now on, once the batch is durable.
 	// So it is silent while this node is not the oracle. A caller that falls behind misses batches.
-	Follow(*FollowDecisionsRequest, grpc.ServerStreamingServer[DecisionBatches]) error
+	Follow(*FollowDecisionsRequest, grpc.ServerStreamingServer[DecisionNews]) error
+	// Relay is for capture nodes too. It sends the large batches of one segment, which Follow only names, as this node syncs them.
+	// Such a batch is not durable until Follow has named it. Relay fails if this node has given up a batch that is due.
+	Relay(*RelayRequest, grpc.ServerStreamingServer[LogEntry]) error
 	// Replicate is how the oracle keeps another control node's copy of the log. The first message shuts out all earlier epochs.
 	Replicate(grpc.BidiStreamingServer[LogAppend, LogReceipt]) error
 	mustEmbedUnimplementedDecisionsServer()
@@ -99,8 +125,11 @@ type DecisionsServer interface {
 // pointer dereference when methods are called.
 type UnimplementedDecisionsServer struct{}
 
-func (UnimplementedDecisionsServer) Follow(*FollowDecisionsRequest, grpc.ServerStreamingServer[DecisionBatches]) error {
+func (UnimplementedDecisionsServer) Follow(*FollowDecisionsRequest, grpc.ServerStreamingServer[DecisionNews]) error {
 	return status.Errorf(codes.Unimplemented, "method Follow not implemented")
+}
+func (UnimplementedDecisionsServer) Relay(*RelayRequest, grpc.ServerStreamingServer[LogEntry]) error {
+	return status.Errorf(codes.Unimplemented, "method Relay not implemented")
 }
 func (UnimplementedDecisionsServer) Replicate(grpc.BidiStreamingServer[LogAppend, LogReceipt]) error {
 	return status.Errorf(codes.Unimplemented, "method Replicate not implemented")
@@ -131,11 +160,22 @@ func _Decisions_Follow_Handler(srv interface{}, stream grpc.ServerStream) error 
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(DecisionsServer).Follow(m, &grpc.GenericServerStream[FollowDecisionsRequest, DecisionBatches]{ServerStream: stream})
+	return srv.(DecisionsServer).Follow(m, &grpc.GenericServerStream[FollowDecisionsRequest, DecisionNews]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Decisions_FollowServer = grpc.ServerStreamingServer[DecisionBatches]
+type Decisions_FollowServer = grpc.ServerStreamingServer[DecisionNews]
+
+func _Decisions_Relay_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(RelayRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(DecisionsServer).Relay(m, &grpc.GenericServerStream[RelayRequest, LogEntry]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Decisions_RelayServer = grpc.ServerStreamingServer[LogEntry]
 
 func _Decisions_Replicate_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(DecisionsServer).Replicate(&grpc.GenericServerStream[LogAppend, LogReceipt]{ServerStream: stream})
@@ -155,6 +195,11 @@ var Decisions_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Follow",
 			Handler:       _Decisions_Follow_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Relay",
+			Handler:       _Decisions_Relay_Handler,
 			ServerStreams: true,
 		},
 		{

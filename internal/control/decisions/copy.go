@@ -126,6 +126,15 @@ func (c *Copy) Beyond(heads Heads, bytes int) (lacked []Entry) {
 	return lacked
 }
 
+// From returns a segment's entries from a number on. It reports false if the copy has given up the first of them.
+func (c *Copy) From(segment, number uint64) (entries []Entry, ok bool) {
+	run := c.run(segment)
+	if run == nil || number < run[0].Number {
+		return nil, run == nil
+	}
+	return run[min(number-run[0].Number, uint64(len(run))):], true
+}
+
 // Trim forgets the entries that are settled. The last of a segment stays while that is on record, to show how far the copy has come.
 func (c *Copy) Trim(r *pb.OracleRecord) {
 	settled := timeline.Chain(r.Timelines).Settled()

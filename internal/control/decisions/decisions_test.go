@@ -296,7 +296,7 @@ func TestANodeDoesNotAcknowledgeToADeposedOracleWhatItHasTakenFromTheSuccessor(t
 		deposed.commit()
 		conn, _ := deposed.epoch.Dial("1")
 		stream, err := pb.NewDecisionsClient(conn).Replicate(a.ctx)
-		if err != nil || stream.Send(&pb.LogAppend{ClusterId: 1, Epoch: deposed.epoch.Number, Heads: a.keeper.snapshot().Heads()}) != nil {
+		if err != nil || stream.Send(&pb.LogAppend{Epoch: deposed.epoch.Number, Heads: a.keeper.snapshot().Heads()}) != nil {
 			r.Fatal(err)
 		}
 		if _, err := stream.Recv(); err != nil {

@@ -51,6 +51,8 @@ type node struct {
 	ctx      context.Context
 	end      context.CancelFunc
 	running  sync.WaitGroup
+	// Each batch that it relays takes relayTime, and counts in relayed.
+	relayTime, relayed atomic.Int64
 }
 
 func inRig(t *testing.T, test func(r *rig)) {
@@ -97,7 +99,7 @@ func (r *rig) endTimeline(context.Context, uint64) error {
 }
 
 func (n *node) Err() error               { return nil }
-func (n *node) ClusterID() uint64        { return 1 }
+func (n *node) ClusterID() uint64        { return 0 }
 func (n *node) Size() int                { return 3 }
 func (n *node) Member() uint64           { return uint64(n.index + 1) }
 func (n *node) PeerMember(i int) uint64  { return n.nodes[(n.index+1+i)%3].Member() }
@@ -121,6 +123,7 @@ func (n *node) Update(_ context.Context, edit func(*pb.OracleRecord) error) (err
 type service struct {
 	pb.UnimplementedDecisionsServer
 	keeper *Keeper
+	node   *node
 }
 
 func (s service) Replicate(stream pb.Decisions_ReplicateServer) error {
@@ -149,10 +152,17 @@ func (n *node) start() {
 
 func (n *node) listen() {
 	server, listener := grpc.NewServer(grpc.WaitForHandlers(true)), bufconn.Listen(1<<20)
-	pb.RegisterDecisionsServer(server, service{keeper: n.keeper})
+	pb.RegisterDecisionsServer(server, service{keeper: n.keeper, node: n})
 	n.server = server
 	n.listener.Store(listener)
 	n.running.Go(func() { _ = server.Serve(listener) })
+}
+
+func (n *node) dial() *grpc.ClientConn {
+	dial := func(ctx context.Context, _ string) (net.Conn, error) { return n.listener.Load().DialContext(ctx) }
+	conn, _ := grpc.NewClient("passthrough:///peer", grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: retryPause, MaxDelay: retryPause}, MinConnectTimeout: time.Second}))
+	return conn
 }
 
 // isolate keeps the oracle from a node, which also stops hearing of changes to the record.
@@ -193,9 +203,7 @@ func (n *node) claim() *oracle {
 	})
 	conns := map[string]*grpc.ClientConn{}
 	for _, peer := range n.nodes {
-		dial := func(ctx context.Context, _ string) (net.Conn, error) { return peer.listener.Load().DialContext(ctx) }
-		conns[fmt.Sprint(peer.index)], _ = grpc.NewClient("passthrough:///peer", grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: retryPause, MaxDelay: retryPause}, MinConnectTimeout: time.Second}))
+		conns[fmt.Sprint(peer.index)] = peer.dial()
 	}
 	o := &oracle{node: n, last: floor, err: make(chan error, 1), Writer: n.keeper.NewWriter(Epoch{
 		Number: n.latest().Epoch, Floor: floor, Wake: func() {}, Call: func(f func()) { f() }, EndTimeline: n.endTimeline,

@@ -35,7 +35,7 @@ type Epoch struct {
 	Number uint64
 	// Floor is at or above the timestamps of all earlier epochs, and below its own.
 	Floor timestamp.TS
-	// Dial returns a shared connection to another control node.
+	// Dial returns a connection to another control node, which the caller does not close.
 	Dial func(address string) (*grpc.ClientConn, error)
 	// Wake says that more is durable, and must not block. Call runs a function on the sequencer's goroutine.
 	Wake func()
@@ -50,6 +50,8 @@ type Writer struct {
 	epoch  Epoch
 
 	appended, durable atomic.Uint64
+	// unpublished has the entries that have been appended, and not yet published. It belongs to the sequencer's goroutine.
+	unpublished []Entry
 	// recovered is closed once the earlier segments have ended, and this node has what is left of them.
 	recovered chan struct{}
 
@@ -90,10 +92,11 @@ func (w *Writer) Append(b *sequence.Batch) uint64 {
 	w.mu.Lock()
 	w.pending = append(w.pending, time.Now())
 	w.mu.Unlock()
-	number := w.appended.Add(1)
+	e := Entry{Segment: w.segment(), Number: w.appended.Add(1), Batch: b}
+	w.unpublished = append(w.unpublished, e)
 	// A deposed oracle's own node refuses this and all that follows, so none of it becomes durable.
-	_ = w.keeper.take(w.epoch.Number, Entry{Segment: w.segment(), Number: number, Batch: b})
-	return number
+	_ = w.keeper.take(w.epoch.Number, e)
+	return e.Number
 }
 
 // Durable implements sequence.Log.
@@ -101,8 +104,17 @@ func (w *Writer) Durable() uint64 { return w.durable.Load() }
 
 // Publish implements sequence.Log.
 func (w *Writer) Publish(b *sequence.Batch) {
+	var e Entry
+	if !b.Empty() {
+		e, w.unpublished[0], w.unpublished = w.unpublished[0], Entry{}, w.unpublished[1:]
+	}
 	// Capture keeps the tags of what it may deliver, in case control is lost.
-	w.keeper.hub.publish(b.ForCapture(w.record().DecisionLog.GetMode() == pb.DecisionLog_MODE_ON))
+	tagged := w.record().DecisionLog.GetMode() == pb.DecisionLog_MODE_ON
+	if w.keeper.hub.tagged.Store(tagged); relayed(b) && len(w.synced) > 1 {
+		w.keeper.hub.publish(&pb.LogEntry{Segment: e.Segment, Number: e.Number})
+	} else {
+		w.keeper.hub.publish(&pb.LogEntry{Batch: b.ForCapture(tagged)})
+	}
 }
 
 // Run returns nil when ctx ends, or else why the epoch must end.
