@@ -15,6 +15,8 @@ const (
 	maxDrops = 1 << 17
 	// A message has room for minAnswers more answers than is usual in its session, so that few must grow.
 	minAnswers = 16
+	// maxSpareBallots are kept for reuse, which is a quarter of a second's worth at full size.
+	maxSpareBallots = 1 << 16
 )
 
 // A voter is where an answer goes.
@@ -36,16 +38,27 @@ type ballot struct {
 	floor timestamp.TS
 	round uint64
 	began time.Duration
+	uses  uint32 // How many transactions it has served before.
 
 	dropped, closed, logged bool
 	room                    [3]voter
 }
 
+// A use is a ballot for as long as it serves one transaction.
+type use struct {
+	*ballot
+	number uint32
+}
+
+func (u use) over() bool { return u.uses != u.number || u.closed }
+
 // A tally counts votes, and forgets a transaction once it has heard all its parts.
 type tally struct {
 	open ballots
 	// Each open ballot is in one of these, by age. They also have some that have closed.
-	young, drops []*ballot
+	young, drops []use
+	// The last of the spare ballots is likely to be in the cache. A new one never is, and costs the collector as much again.
+	spare []*ballot
 	// spread is the mean time from a transaction's first vote to its last.
 	spread  time.Duration
 	spreads peak
@@ -55,10 +68,11 @@ type tally struct {
 func (t *tally) add(from voter, v *Vote, hash uint64, floor timestamp.TS, round uint64, now time.Duration) *ballot {
 	b := t.open.find(v.Name, hash)
 	if b == nil {
-		b = &ballot{hash: hash, name: v.Name, count: v.Count, floor: v.Start, round: round, began: now, logged: v.Serial != 0}
+		b = t.blank()
+		b.hash, b.name, b.count, b.floor, b.round, b.began, b.logged = hash, v.Name, v.Count, v.Start, round, now, v.Serial != 0
 		if b.voters = b.room[:0]; v.Count > 1 {
 			t.open.insert(b)
-			t.young = append(t.young, b)
+			t.young = append(t.young, use{b, b.uses})
 		}
 	}
 	b.voters = append(b.voters, from)
@@ -76,16 +90,31 @@ func (t *tally) add(from voter, v *Vote, hash uint64, floor timestamp.TS, round 
 		t.spreads.observe(t.spread, now)
 	}
 	if b.dropped {
+		t.reuse(b)
 		return nil
 	}
 	return b
 }
 
-func (t *tally) close(b *ballot) {
-	if !b.closed {
-		b.closed = true
-		t.open.remove(b)
+func (t *tally) blank() *ballot {
+	if len(t.spare) == 0 {
+		return new(ballot)
 	}
+	b := t.spare[len(t.spare)-1]
+	t.spare = t.spare[:len(t.spare)-1]
+	return b
+}
+
+// reuse takes a ballot that is not open, and whose voters have been answered.
+func (t *tally) reuse(b *ballot) {
+	if b.uses, b.heard, b.dropped, b.closed = b.uses+1, 0, false, false; len(t.spare) < maxSpareBallots {
+		t.spare = append(t.spare, b)
+	}
+}
+
+func (t *tally) close(b *ballot) {
+	b.closed = true
+	t.open.remove(b)
 }
 
 func (b *ballot) drop() {
@@ -107,13 +136,16 @@ func (b *ballot) answer(commit timestamp.TS) {
 // expire drops the transactions that have waited too long for a part.
 func (t *tally) expire(now time.Duration) {
 	late := min(max(lateFactor*t.spreads.get(now), minLate), maxLate)
-	for ; len(t.young) > 0 && (t.young[0].closed || now-t.young[0].began > late); t.young[0], t.young = nil, t.young[1:] {
-		if b := t.young[0]; !b.closed {
-			b.drop()
-			t.drops = append(t.drops, b)
+	for ; len(t.young) > 0 && (t.young[0].over() || now-t.young[0].began > late); t.young[0], t.young = (use{}), t.young[1:] {
+		if u := t.young[0]; !u.over() {
+			u.drop()
+			t.drops = append(t.drops, u)
 		}
 	}
-	for ; len(t.drops) > maxDrops || len(t.drops) > 0 && now-t.drops[0].began > dropMemory; t.drops[0], t.drops = nil, t.drops[1:] {
-		t.close(t.drops[0])
+	for ; len(t.drops) > maxDrops || len(t.drops) > 0 && (t.drops[0].over() || now-t.drops[0].began > dropMemory); t.drops[0], t.drops = (use{}), t.drops[1:] {
+		if u := t.drops[0]; !u.over() {
+			t.close(u.ballot)
+			t.reuse(u.ballot)
+		}
 	}
 }
