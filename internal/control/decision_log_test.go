@@ -1,11 +1,14 @@
 package control_test
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -196,4 +199,51 @@ func TestTheLogCannotBeSwitchedOnBeforeItsClusterVersion(t *testing.T) {
 		t.Errorf("to an unknown mode, the answer is %v", err)
 	}
 	check(t, c.Admin().SetDecisionLog(bounded(t), "off"))
+}
+
+func TestALargeBatchReachesCaptureWithItsTags(t *testing.T) {
+	const count = 2000
+	r := newLogRig(t, 1, control.Config{})
+	ctx, cancel := context.WithCancel(bounded(t))
+	var following sync.WaitGroup
+	defer following.Wait()
+	defer cancel()
+	var mu sync.Mutex
+	heard, tagged := false, map[sequence.Name]timestamp.TS{}
+	following.Go(func() {
+		r.link.FollowDecisions(ctx, func(b *sequence.Batch) {
+			mu.Lock()
+			defer mu.Unlock()
+			heard = true
+			b.Find(0, timestamp.Max, func(sequence.Name) bool { return true }, func(tag sequence.Name, commit timestamp.TS) { tagged[tag] = commit })
+		})
+	})
+	await := func(what string, has func() bool) {
+		controltest.Eventually(t, func() error {
+			r.commit()
+			mu.Lock()
+			defer mu.Unlock()
+			if !has() {
+				return errors.New("the follower lacks " + what)
+			}
+			return nil
+		})
+	}
+	await("its first batch", func() bool { return heard })
+
+	m := &sequence.Up{Mark: 1, Store: 1, Incarnation: 1}
+	var answers []sequence.Answer
+	for len(answers) == 0 || answers[0].Commit == 0 { // The oracle may have changed.
+		start := r.begin().Start
+		m.Votes = nil
+		for i := range uint64(count) {
+			name := sequence.Name{Start: start}
+			binary.BigEndian.PutUint64(name.Digest[:], uint64(start)+i)
+			m.Votes = append(m.Votes, sequence.Vote{Part: sequence.Part{Name: name, Count: 1}, Mark: 1, Serial: i + 1})
+		}
+		answers = r.exchange(m).Answers
+	}
+	await("some stamps", func() bool {
+		return len(answers) == count && !slices.ContainsFunc(answers, func(a sequence.Answer) bool { return tagged[m.Votes[a.Ticket].Tag()] != a.Commit })
+	})
 }

@@ -105,7 +105,7 @@ func (w *Writer) Durable() uint64 { return w.durable.Load() }
 // Publish implements sequence.Log.
 func (w *Writer) Publish(b *sequence.Batch) {
 	var e Entry
-	if !b.Empty() {
+	for len(w.unpublished) > 0 && w.unpublished[0].Fence <= b.Fence {
 		e, w.unpublished[0], w.unpublished = w.unpublished[0], Entry{}, w.unpublished[1:]
 	}
 	// Capture keeps the tags of what it may deliver, in case control is lost.
