@@ -153,7 +153,7 @@ With the later fixes only the reference load was measured again, and it took 4% 
   In the feed's format, the checkpoints of a sink with several partitions have the keys `rangefeed:checkpoint:I/N`, so tell them by their header.
 - **Kafka's checkpoints vouch only for a whole table in their own topic.** To load a deleted topic again, delete `TOPIC.checkpoints` too. With `--debezium`, correcting a column amid the first snapshot takes that as well, or a new name.
   A topic that was emptied or refilled stops the sink, as do a table with one of the sink's own topics and an `--interval` above the transaction's timeout. `before` lacks `value` if that is too large.
-- **The sinks' progress has format 3.** A destination of format 2 is [taken over](../docs/sinks/README.md#from-an-earlier-release) at its first start, and the earlier build then refuses it. PostgreSQL gains the table `NAME_discards`, which backups must include.
+- **The sinks' progress has format 3.** A destination of format 2 is [taken over](../docs/sinks/repairs.md#upgrade-a-sink) at its first start, and the earlier build then refuses it. PostgreSQL gains the table `NAME_discards`, which backups must include.
 - **A dead letter leaves only when its key is written, replaced or discarded.** Changes that fitted no table are billed once they have one, and a replay after pruning moves no key back: that letter stays until it is discarded.
   Letters are offered at every connection, and `--drop TABLE` sends again a table that shares its prefix. With `--history`, a table that would begin after its letters is refused; give it the prefix that the sink reads.
 - **In PostgreSQL a version has one verdict.** A table with constraints, indexes or triggers of yours is offered every version, at a round trip for each repeat of a key, and one with triggers is read back, so a write that they skip or alter is refused.

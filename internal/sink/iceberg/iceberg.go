@@ -1,16 +1,3 @@
-// Package iceberg keeps Iceberg tables equal to the store, through a REST catalog.
-//
-// Each partition of the sink keeps its share of a table as a few sorted runs, like a log-structured
-// merge tree. A commit adds one run, with equality deletes for its keys, and the sink merges runs in the background.
-//
-// The catalog decides nothing. A commit stores its files, and then creates the next record of a log in the
-// location of the table NAME_progress, only if that is absent. A record has the progress and the runs of every partition. It is
-// then published, as one snapshot of each table. A snapshot lists all that its table has, so any copy may publish any record, and a later one mends a lost one.
-//
-//	NAME_progress/data/00000000000000000007.parquet
-//	TABLE/data/RUN-N.parquet
-//	TABLE/metadata/RUN-m0.avro for its data files, and RUN-m1.avro for its delete files
-//	TABLE/metadata/snap-SNAPSHOT-1-UUID.avro
 package iceberg
 
 import (

@@ -1,10 +1,3 @@
-// Package kafka copies the feed into Kafka, a topic for each table, exactly once
-// for readers that use read_committed.
-//
-// One Kafka transaction holds whole transactions of the store, spread over the
-// topics' partitions by key; a checkpoint for every partition; and the sink's
-// progress, in a small compacted topic of its own. The transactional id fences
-// a stale copy.
 package kafka
 
 import (

@@ -1,16 +1,3 @@
-// Package opensearch keeps OpenSearch indexes equal to the store.
-//
-// Each key is a document whose version is at least its commit timestamp, so
-// writes may be repeated and reordered freely: an older one is turned away. A
-// delete leaves a tombstone document, because OpenSearch forgets the version
-// of a document that was really deleted, and a late write would bring it back.
-// Readers search an alias that hides tombstones and the sink's progress.
-//
-// Each copy of the sink writes through aliases of its own, which its successor
-// removes. They go with a deleted index too, so no write can make that again.
-//
-// Transactions are not atomic here. A checkpoint says that every document is
-// at least that new.
 package opensearch
 
 import (

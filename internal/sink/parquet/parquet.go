@@ -1,24 +1,3 @@
-// Package parquet loads the feed into typed Parquet files, by table and hour, exactly once.
-//
-// Each partition's manifests are numbered without gaps and created only if
-// absent, and each holds the sink's progress. So of two copies that try the same
-// number only one goes on.
-//
-// A commit stages its files, and then its manifest, which decides it. The files
-// are then moved into their tables' directories, and the manifest comes last. So a
-// reader that knows nothing of staging finds each change once, and finds all that
-// a manifest promises. A copy finishes the last commit before it begins the next.
-//
-//	sink.json
-//	manifests/NAME.PARTITION/00000000000000000001.json
-//	_staged/NAME.PARTITION/MANIFEST-RANDOM
-//	_staged/NAME.PARTITION/MANIFEST-manifest
-//	tables/TABLE/this-table-is-unfinished.PARTITION.MANIFEST.parquet
-//	tables/TABLE/snapshot/NAME.PARTITION-MANIFEST-RANDOM.parquet
-//	tables/TABLE/changes/2027-01-01/04/NAME.PARTITION-MANIFEST-RANDOM.parquet
-//
-// The files hold every change with its exact key and value, even one that does
-// not fit its table's columns. So the manifests' sums always equal an audit's.
 package parquet
 
 import (

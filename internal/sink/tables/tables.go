@@ -1,19 +1,3 @@
-// Package tables maps the store's keys and values to named tables with typed
-// columns. One file describes the mapping, and every sink reads it the same way:
-//
-//	tables:
-//	  invoices:
-//	    pattern: invoice/{id}
-//	    columns:
-//	      id: bigint
-//	      carrier: text not null
-//	      amount: decimal(12,2) from value.total.amount
-//
-// A column never holds an approximation of its field. A field that it cannot
-// hold exactly is a *MisfitError, and only a missing or null field is null.
-//
-// Apart from Load, the package does no I/O. A Set and its Tables never change,
-// and are safe for concurrent use.
 package tables
 
 import (

@@ -1,15 +1,3 @@
-// Package webhook posts the feed to an HTTP endpoint, in ordered and signed batches.
-//
-// An endpoint keeps no progress and cannot take a batch back. So each commit first stores its batches in an
-// outbox, together with the progress, and only then posts them. Whichever copy of the sink posts a batch
-// again, and however late, it has the same id and the same bytes.
-//
-//	NAME.PARTITION/commits/00000000000000000007
-//	NAME.PARTITION/batches/7-RANDOM
-//
-// Commits are numbered, and created only if absent. A copy's first commit takes over the batches of the last one,
-// and it posts those before it stages any more. The outbox may have been copied, so a batch is posted only once the
-// cluster has reserved its numbers.
 package webhook
 
 import (
