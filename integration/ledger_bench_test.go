@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +24,8 @@ import (
 )
 
 var (
-	benchWorkers = flag.Int("workers", 8, "the partitions of the ledgers' benchmarks")
+	benchWorkers = flag.Int("workers", 8, "the processes of the ledgers' benchmarks")
+	benchParts   = flag.Int("partitions", 16, "the partitions that they share")
 	benchRate    = flag.Int("offered", 100_000, "the changes a second that BenchmarkLedgerClose offers")
 	benchKeys    = flag.Int("ledger-keys", 2_000_000, "the keys that the ledgers' benchmarks draw from")
 	benchRows    = flag.Int("table-rows", 100_000_000, "the size of BenchmarkStart's table")
@@ -38,7 +40,7 @@ type benchLedger struct {
 }
 
 func newBenchLedger(b *testing.B) benchLedger {
-	database := postgresSystem{outside.StartPostgres(b, "shared_buffers=16GB", "wal_buffers=256MB", "max_wal_size=32GB")}
+	database := postgresSystem{outside.StartPostgres(b, "shared_buffers=16GB", "wal_buffers=256MB", "max_wal_size=32GB", "max_connections=200")}
 	l := benchLedger{startLabOf(b, cluster.Config{Captures: 1}), database, b, filepath.Join(b.TempDir(), "tables.yaml")}
 	must(b, os.WriteFile(l.file, []byte(`tables: {invoices: {pattern: "invoice/{tenant}/{id}", columns:
   {tenant: text, id: bigint, carrier: text, status: text, amount: "decimal(12,2)", miles: bigint, updated: timestamp}}}`), 0o600))
@@ -49,9 +51,13 @@ func newBenchLedger(b *testing.B) benchLedger {
 }
 
 func (l benchLedger) startWorkers(flags ...string) (sinks []*process) {
-	for i := range *benchWorkers {
+	workers := *benchWorkers
+	if slices.Contains(flags, "--until") { // That shares nothing.
+		workers = 1
+	}
+	for range workers {
 		sinks = append(sinks, l.rangefeed(l.b, append([]string{"sink", "postgres", "--name", "billing", "--url", l.URL, "--tables", l.file,
-			"--capture", l.CaptureAddrs()[0], "--partition", fmt.Sprint(i, "/", *benchWorkers)}, flags...)...))
+			"--capture", l.CaptureAddrs()[0], "--partitions", fmt.Sprint(*benchParts)}, flags...)...))
 	}
 	return sinks
 }
@@ -159,7 +165,7 @@ func BenchmarkLedgerBacklog(b *testing.B) {
 	time.Sleep(time.Until(end))
 	began := time.Now()
 	sinks := l.startWorkers(flags...)
-	l.await(sinks, fmt.Sprintf(`SELECT FROM billing_progress HAVING count(checkpoint) = %d AND min(checkpoint) >= %d`, *benchWorkers, client.LastBefore(end)))
+	l.await(sinks, fmt.Sprintf(`SELECT FROM billing_progress HAVING count(checkpoint) = %d AND min(checkpoint) >= %d`, *benchParts, client.LastBefore(end)))
 	applied := time.Since(began)
 	var changes float64
 	l.await(sinks, fmt.Sprintf(`SELECT sum(count)::float FROM billing_closed_periods HAVING max(until_ts) >= %d`, client.LastBefore(end)), &changes)
