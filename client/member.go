@@ -31,7 +31,7 @@ type Group struct {
 	Parts     int
 	Separator string
 
-	crewSize uint32 // See JoinCrew.
+	crew Crew // If this is one.
 }
 
 func (g Group) keyPart() *pb.KeyPart {
@@ -89,14 +89,22 @@ func (c *Client) JoinAsMember(ctx context.Context, g Group) (*Member, error) {
 	return c.joinAsMember(ctx, g, func() bool { return false })
 }
 
-// JoinCrew is JoinAsMember for a program that divides its own work into so many slots, from 1 to [Slots], and keeps its own
-// progress. A crew has no keys, takes no [Member.Done] and holds no history. It is no consumer, and lasts only as long as its members.
-// Those that give another size are another crew.
-func (c *Client) JoinCrew(ctx context.Context, name string, size int) (*Member, error) {
-	if size < 1 || size > Slots {
-		return nil, fmt.Errorf("a crew has 1 to %d slots, not %d", Slots, size)
+// A Crew is a group for a program that divides its own work into slots, and keeps its own progress. It has no keys,
+// takes no [Member.Done] and holds no history. It is no consumer, and lasts only as long as its members.
+type Crew struct {
+	Name string
+	// Size is the number of slots, from 1 to [Slots]. Those that give another are another crew.
+	Size int
+	// WantsAll has the others yield every slot to this member, until it leaves. Several such take turns.
+	WantsAll bool
+}
+
+// JoinCrew is JoinAsMember for a Crew.
+func (c *Client) JoinCrew(ctx context.Context, crew Crew) (*Member, error) {
+	if crew.Size < 1 || crew.Size > Slots {
+		return nil, fmt.Errorf("a crew has 1 to %d slots, not %d", Slots, crew.Size)
 	}
-	return c.JoinAsMember(ctx, Group{Name: name, crewSize: uint32(size)})
+	return c.JoinAsMember(ctx, Group{Name: crew.Name, crew: crew})
 }
 
 func (c *Client) joinAsMember(ctx context.Context, g Group, absent func() bool) (*Member, error) {
@@ -106,7 +114,7 @@ func (c *Client) joinAsMember(ctx context.Context, g Group, absent func() bool) 
 	}
 	m := &Member{
 		client: c, keys: keys, absent: absent, hurried: make(chan struct{}, 1), stopped: make(chan struct{}), changed: make(chan struct{}),
-		next: &pb.GroupReport{Group: g.Name, Worker: rand.Uint64() | 1, KeyPart: g.keyPart(), IfNew: string(g.IfNew), CrewSize: g.crewSize},
+		next: &pb.GroupReport{Group: g.Name, Worker: rand.Uint64() | 1, KeyPart: g.keyPart(), IfNew: string(g.IfNew), CrewSize: uint32(g.crew.Size), WantsAll: g.crew.WantsAll},
 	}
 	if err := m.report(ctx, false); err != nil {
 		return nil, err

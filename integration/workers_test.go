@@ -57,7 +57,7 @@ func workersComeAndGo(t *trial) {
 	a.signal(syscall.SIGCONT)
 	t.awaitShares(partitions, a, c)
 
-	// A copy with an end takes over from the workers, which go on when it has finished.
+	// A copy with an end has the workers stand by, and they go on when it has finished.
 	t.start("--partitions", fmt.Sprint(partitions), "--until", "0").expectExit(t, 0, "")
 	t.awaitShares(partitions, a, c)
 	c.signal(syscall.SIGTERM)

@@ -5,7 +5,7 @@ A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 290 was caught:** those of [a sink's workers](#a-sinks-workers), those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 291 was caught:** those of [a sink's workers](#a-sinks-workers), those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
 - The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
@@ -385,6 +385,7 @@ Each was planted against [the model of the hand-over](sharing-a-sinks-partitions
 | `worker-restarts-kept-partition` | A worker leaves alone the partitions that it keeps | `TestWorkersHandPartitionsOver` |
 | `worker-never-yields` | A worker yields when its crew asks it to | `TestWorkersHandPartitionsOver` |
 | `worker-ends-unannounced` | A worker that ends leaves its crew | `TestWorkersHandPartitionsOver` |
+| `lone-command-does-not-wait` | A command that wants all partitions begins only once it has them | `TestWorkersHandPartitionsOver` |
 | `worker-ignores-place` | A worker claims nothing while the sink's others write to another place | `TestWorkersHandPartitionsOver` |
 | `crew-deals-all-slots` | A crew deals only as many slots as it has | `TestWorkersHandPartitionsOver` |
 | `fenced-instance-claims-again` | An instance that has lost its partition does not take it back | `TestWorkersHandPartitionsOver` |

@@ -19,7 +19,7 @@ A sink scaled only by `--partition I/N`, with each process placed by hand, and a
 A crew runs the groups' own code for dealing slots. A worker takes *turns* at its partitions, and a turn is the instance that a process has always been.
 So no format changed, and no answer rests on the crew: the destination fences as at any start. `--standby` is the same loop, for one partition and with no crew.
 
-**The epoch is not the fence.** We first meant to store it as the instance's start. But a worker must also take a partition back within one epoch, after a copy with `--until` has run, and that needs a later timestamp.
+**The epoch is not the fence.** We first meant to store it as the instance's start. But a worker must also take a partition back within one epoch, after a copy with `--partition` has run, and that needs a later timestamp.
 A fresh timestamp orders all cases. A worker that wakes from a pause can at worst fence the rightful owner once, and both then wait for a vacancy.
 
 **A worker yields before it stops anything.** A group's worker stops all its slots, yields, and begins again. Here that would reconnect every partition whenever one moves.
@@ -28,9 +28,12 @@ So the worker yields at once, and ends only the turns that it has lost. The next
 **A copy of the destination was a new danger.** A hand-over looks like a stopped sink, and a copy that starts then looks like a restore. A worker pointed at staging would have taken some partitions for good, and no period would have closed in either database.
 A worker now asks whether any partition is alive at another place, before its first claim and again after it.
 
+**A command with `--until` has the crew yield every slot to it.** At first it simply took over, as any later copy does. In one of the first runs it never got in: workers that committed to S3 every 50 ms
+created each manifest before it could, for three minutes. A takeover from a copy that is no worker can still starve like that, if the interval is shorter than a connection takes.
+
 **Sharing is not the default.** Without `--partitions`, a second copy still takes over. The manual has always rolled out an edit that way.
 
 ## The model
 
 `TestWorkersHandPartitionsOver` runs whole workers against control's own rules, in simulated time, through starts, stops, kills, pauses, copies that are no workers, and strangers.
-It catches [nine planted bugs](planted-bugs.md#a-sinks-workers).
+It catches [ten planted bugs](planted-bugs.md#a-sinks-workers).

@@ -73,7 +73,6 @@ type Config struct {
 
 	metrics        *metrics          // If they outlast the run.
 	reportInterval time.Duration     // If not the usual one.
-	reportsEarly   bool              // It reports every second but promises no more than usual, so that no late report lets a worker take over.
 	ordered        *client.Timestamp // When the process was given Discard, if that was before the run.
 	// relieves says that this is a standby which has waited for another copy.
 	relieves bool

@@ -282,9 +282,7 @@ func (r *reporter) repeat(ctx context.Context) {
 		}
 		failing = err != nil
 		wait(ctx, minReportPause, nil)
-		if !r.cfg.reportsEarly {
-			wait(ctx, cmp.Or(r.cfg.reportInterval, client.SinkReportInterval)-minReportPause, r.changed)
-		}
+		wait(ctx, cmp.Or(r.cfg.reportInterval, client.SinkReportInterval)-minReportPause, r.changed)
 	}
 }
 

@@ -68,25 +68,48 @@ func StandBy(ctx context.Context, c *client.Client, open Opener, cfg Config) (er
 }
 
 // Share is Run for a worker, which shares a sink of so many partitions with all other processes that call it.
-// With cfg.Until it shares nothing: it takes over every partition, as Run would.
+// With cfg.Until it shares nothing, and the workers stand by until it has ended.
 func Share(ctx context.Context, c *client.Client, open Opener, cfg Config, partitions int) (err error) {
-	p := newProcess(c, open)
-	if cfg.Keys.Partition.Of = uint32(partitions); cfg.Until != nil {
-		cfg.reportsEarly = true
-		all, ctx := errgroup.WithContext(ctx)
-		for i := range partitions {
-			all.Go(func() error { return p.turn(ctx, cfg.ofPartition(i)) })
-		}
-		return all.Wait()
-	}
 	if cfg, err = cfg.forTurns(ctx, c); err != nil {
 		return err
 	}
-	member, err := c.JoinCrew(ctx, cfg.Name, partitions)
+	member, err := c.JoinCrew(ctx, client.Crew{Name: cfg.Name, Size: partitions, WantsAll: cfg.Until != nil})
 	if err != nil {
 		return fmt.Errorf("join the sink's other workers: %w", err)
 	}
-	return p.work(ctx, member, cfg)
+	if cfg.Keys.Partition.Of = uint32(partitions); cfg.Until != nil {
+		return newProcess(c, open).workAlone(ctx, member, cfg)
+	}
+	return newProcess(c, open).work(ctx, member, cfg)
+}
+
+// workAlone runs every partition once, as Run would. It first has the workers stop, since it might never get a commit in between theirs.
+func (p *process) workAlone(ctx context.Context, member crew, cfg Config) error {
+	defer func() { _ = member.Leave() }()
+	for waited := false; ; waited = true {
+		standing, err := member.Standing()
+		if err != nil {
+			return err
+		} else if len(standing.Slots) == int(cfg.Keys.Partition.Of) {
+			break
+		} else if !waited {
+			cfg.worker = new(worker) // Its edit must not end them either.
+			cfg.Log.Info("waiting for the sink's workers to stand by, or for another command with --until to end")
+		}
+		if standing.Yield {
+			member.Yield(standing.Epoch)
+		}
+		select {
+		case <-standing.Changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	for i := range int(cfg.Keys.Partition.Of) {
+		all.Go(func() error { return p.turn(ctx, cfg.ofPartition(i)) })
+	}
+	return all.Wait()
 }
 
 // forTurns returns the Config of a process that may run many instances.

@@ -207,8 +207,12 @@ func (w *workersWorld) start(place string, verb func(context.Context, *modelProc
 }
 
 func (w *workersWorld) startWorker(place string) *modelProcess {
+	return w.startMember(place, false, (*process).work)
+}
+
+func (w *workersWorld) startMember(place string, wantsAll bool, verb func(*process, context.Context, crew, Config) error) *modelProcess {
 	return w.start(place, func(ctx context.Context, p *modelProcess, cfg Config) error {
-		p.report = &pb.GroupReport{Group: cfg.Name, Worker: rand.Uint64() | 1, CrewSize: modelPartitions}
+		p.report = &pb.GroupReport{Group: cfg.Name, Worker: rand.Uint64() | 1, CrewSize: modelPartitions, WantsAll: wantsAll}
 		if err := p.reportToCrew(false); err != nil {
 			return err
 		}
@@ -218,11 +222,11 @@ func (w *workersWorld) startWorker(place string) *modelProcess {
 			}
 		}()
 		cfg, _ = cfg.forTurns(ctx, p)
-		return (&process{feed: p, read: p.read, open: func(*Config) (Destination, error) { return p, nil }}).work(ctx, p, cfg)
+		return verb(&process{feed: p, read: p.read, open: func(*Config) (Destination, error) { return p, nil }}, ctx, p, cfg)
 	})
 }
 
-// A census says who has each partition, and how many connections there have been to it.
+// A workersCensus says who has each partition, and how many connections there have been to it.
 type workersCensus struct {
 	owners   [modelPartitions]*modelProcess
 	opened   [modelPartitions]int
@@ -317,7 +321,7 @@ func (w *workersWorld) step(random *rand.Rand, workers []*modelProcess) (_ []*mo
 	time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
 	i := random.IntN(len(workers))
 	one, others := workers[i], slices.Delete(slices.Clone(workers), i, i+1)
-	switch choice := random.IntN(7); {
+	switch choice := random.IntN(8); {
 	case choice == 0 && len(others) > 0:
 		one.stop()
 		if err := <-one.ended; !errors.Is(err, context.Canceled) {
@@ -348,6 +352,17 @@ func (w *workersWorld) step(random *rand.Rand, workers []*modelProcess) (_ []*mo
 		}
 		plain.stop()
 		return workers, "the end of a copy that is no worker", false
+	case choice == 5:
+		first := w.startMember("production", true, (*process).workAlone)
+		time.Sleep(time.Millisecond)
+		second := w.startMember("production", true, (*process).workAlone)
+		for _, alone := range []*modelProcess{first, second} {
+			if w.settled("the start of two commands with an end", append(workers, second)).shareOf(alone) != modelPartitions {
+				w.Fatal("the commands with an end do not have all partitions in turn")
+			}
+			alone.stop()
+		}
+		return workers, "the end of those commands", false
 	case choice == 4 && len(workers) < modelPartitions:
 		stranger := w.startWorker("staging")
 		defer stranger.stop()

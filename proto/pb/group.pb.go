@@ -97,7 +97,9 @@ type GroupReport struct {
 	// Unless it is 0, the report is to the Crew of this name and size, and says nothing of keys or checkpoints.
 	CrewSize uint32 `protobuf:"varint,9,opt,name=crew_size,json=crewSize,proto3" json:"crew_size,omitempty"`
 	// The name's count of deletions. A first report makes no group without it, once the name has been deleted, since it may be late.
-	Deletions     *uint64 `protobuf:"varint,10,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	Deletions *uint64 `protobuf:"varint,10,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	// Only in a crew: the worker wants all slots. Of several such, the one that joined first gets them.
+	WantsAll      bool `protobuf:"varint,11,opt,name=wants_all,json=wantsAll,proto3" json:"wants_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *GroupReport) GetDeletions() uint64 {
 		return *x.Deletions
 	}
 	return 0
+}
+
+func (x *GroupReport) GetWantsAll() bool {
+	if x != nil {
+		return x.WantsAll
+	}
+	return false
 }
 
 // A GroupAssignment answers a report.
@@ -683,6 +692,7 @@ type GroupRecord_Worker struct {
 	Heard uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
 	// A bit for each slot that it owns.
 	Slots         uint64 `protobuf:"fixed64,4,opt,name=slots,proto3" json:"slots,omitempty"`
+	WantsAll      bool   `protobuf:"varint,5,opt,name=wants_all,json=wantsAll,proto3" json:"wants_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +755,13 @@ func (x *GroupRecord_Worker) GetSlots() uint64 {
 	return 0
 }
 
+func (x *GroupRecord_Worker) GetWantsAll() bool {
+	if x != nil {
+		return x.WantsAll
+	}
+	return false
+}
+
 var File_group_proto protoreflect.FileDescriptor
 
 const file_group_proto_rawDesc = "" +
@@ -752,7 +769,7 @@ const file_group_proto_rawDesc = "" +
 	"\vgroup.proto\x12\frangefeed.v1\"=\n" +
 	"\aKeyPart\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\rR\x05parts\x12\x1c\n" +
-	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xa8\x02\n" +
+	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xc5\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\x12\x14\n" +
@@ -764,7 +781,8 @@ const file_group_proto_rawDesc = "" +
 	"\x06if_new\x18\b \x01(\tR\x05ifNew\x12\x1b\n" +
 	"\tcrew_size\x18\t \x01(\rR\bcrewSize\x12!\n" +
 	"\tdeletions\x18\n" +
-	" \x01(\x04H\x00R\tdeletions\x88\x01\x01B\f\n" +
+	" \x01(\x04H\x00R\tdeletions\x88\x01\x01\x12\x1b\n" +
+	"\twants_all\x18\v \x01(\bR\bwantsAllB\f\n" +
 	"\n" +
 	"_deletions\"\x9c\x01\n" +
 	"\x0fGroupAssignment\x12\x14\n" +
@@ -793,17 +811,18 @@ const file_group_proto_rawDesc = "" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x17\n" +
 	"\atoo_old\x18\x03 \x01(\x04R\x06tooOld\x12\x1c\n" +
 	"\tdeletions\x18\x04 \x01(\x04R\tdeletions\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\bR\adeleted\"\xe5\x01\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\"\x82\x02\n" +
 	"\vGroupRecord\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .rangefeed.v1.GroupRecord.WorkerR\aworkers\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x04R\x04done\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\x04R\x05heard\x1aZ\n" +
+	"\x05heard\x18\x04 \x01(\x04R\x05heard\x1aw\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x14\n" +
-	"\x05slots\x18\x04 \x01(\x06R\x05slots\"K\n" +
+	"\x05slots\x18\x04 \x01(\x06R\x05slots\x12\x1b\n" +
+	"\twants_all\x18\x05 \x01(\bR\bwantsAll\"K\n" +
 	"\x04Crew\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x05group\x18\x02 \x01(\v2\x19.rangefeed.v1.GroupRecordR\x05groupB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"

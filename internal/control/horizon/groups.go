@@ -69,7 +69,7 @@ func (g group) report(report *pb.GroupReport, now timestamp.TS) *pb.GroupAssignm
 	case w == nil && len(g.Workers) >= maxWorkers:
 		// It asks again. The others may have died, as when all are restarted, so time has had to pass.
 	case w == nil:
-		w = &worker{Id: report.Worker, Heard: uint64(now)}
+		w = &worker{Id: report.Worker, Heard: uint64(now), WantsAll: report.WantsAll && report.CrewSize > 0}
 		g.Workers = append(g.Workers, w)
 		g.reassign(w, now)
 	case yields:
@@ -187,6 +187,11 @@ func (g group) noteDone(w *worker, done uint64) {
 
 // share returns how many slots w should have. Any that are left over go to the workers that joined first, which mostly have them already.
 func (g group) share(w *worker) int {
+	if i := slices.IndexFunc(g.Workers, (*worker).GetWantsAll); i >= 0 && g.Workers[i] == w {
+		return len(g.Done)
+	} else if i >= 0 {
+		return 0
+	}
 	share := len(g.Done) / len(g.Workers)
 	if slices.Index(g.Workers, w) < len(g.Done)%len(g.Workers) {
 		share++
