@@ -31,18 +31,21 @@ type Terms struct {
 	Final timestamp.TS
 }
 
+// MayComplete reports whether batches may be complete on these terms.
+func (t Terms) MayComplete() bool { return t.Complete && t.Logs && t.Final == 0 }
+
 // A Log keeps one epoch's decisions. A Sequencer calls it on its own goroutine, and no method may block.
 type Log interface {
 	Terms() Terms
 	// Begin comes before a stretch of complete batches. It returns a new timestamp, which the first of them follows, or 0 if it has none.
-	// End comes after such a stretch, with its last fence.
+	// End comes after such a stretch, with its last fence, once a later batch that is not complete is durable. See [Bridge].
 	Begin() (after timestamp.TS)
 	End(last timestamp.TS)
-	// Append takes a batch that is not empty, and returns its number. Those count from 1.
+	// Append takes a batch that is not empty, or that follows a stretch of complete ones, and returns its number. Those count from 1.
 	Append(*Batch) uint64
 	// Durable returns the number up to which every later epoch will find the batches.
 	Durable() uint64
-	// Publish passes a batch on to capture. It and all earlier ones are durable, unless they are empty.
+	// Publish passes a batch on to capture. It and all earlier ones are durable, unless they were not appended.
 	Publish(*Batch)
 	// Ask looks for the stamps of transactions that can get none from now on. It calls then in the order of its own
 	// calls, and on the Sequencer's goroutine. Step must follow.
@@ -55,8 +58,12 @@ type logging struct {
 	Log Log
 
 	terms    Terms
-	complete bool          // A stretch of complete batches is open.
-	covered  timestamp.TS  // Its batches reach up to here.
+	complete bool         // A stretch of complete batches is open.
+	covered  timestamp.TS // Its batches reach up to here.
+	// A stretch that has ended at endedAt is not over for the Log until the batch with the number endNumber is durable. Zero means none.
+	endedAt   timestamp.TS
+	endNumber uint64
+
 	loggedAt time.Duration // When a logged transaction was last due.
 	closedAt time.Duration // When the last batch was.
 	batch    Batch         // The one that the step is filling.
@@ -120,12 +127,24 @@ func (l *logging) review(now time.Duration) (mayComplete bool) {
 	}
 	timeline := l.terms.Timeline
 	l.terms = l.Log.Terms()
-	mayComplete = l.terms.Complete && l.terms.Logs && l.terms.Final == 0
+	mayComplete = l.terms.MayComplete()
 	if l.complete && (!mayComplete || l.terms.Timeline != timeline || now-l.loggedAt > maxIdle) {
-		l.complete = false
-		l.Log.End(l.covered)
+		l.complete, l.endedAt, l.endNumber = false, l.covered, l.appended+1
 	}
-	return mayComplete
+	return mayComplete && l.endNumber == 0
+}
+
+// Continue begins an epoch amid a stretch of complete batches, of which the first will follow floor. It comes before the first step.
+func (l *logging) Continue(floor timestamp.TS, now time.Duration) {
+	l.terms, l.complete, l.covered, l.loggedAt = l.Log.Terms(), true, floor, now
+}
+
+// endOnceDurable lets the Log name a gap, now that no successor can take the stretch before it for open.
+func (l *logging) endOnceDurable(durable uint64) {
+	if l.endNumber != 0 && l.endNumber <= durable {
+		l.endNumber = 0
+		l.Log.End(l.endedAt)
+	}
 }
 
 // expectLogged comes before a step takes the timestamps for some logged transactions.
@@ -178,12 +197,13 @@ func (l *logging) closeBatch(fence timestamp.TS, now time.Duration) *Batch {
 		g.from.guards = append(g.from.guards, stamp)
 	}
 	l.guards = slices.Delete(l.guards, 0, n)
-	if l.batch.Empty() && (!l.complete || now-l.closedAt < emptyBatchGap) {
+	mustLog := !l.batch.Empty() || l.endNumber > l.appended
+	if !mustLog && (!l.complete || now-l.closedAt < emptyBatchGap) {
 		return nil
 	}
 	l.batch.recent = nil
 	batch := new(l.batch)
-	if l.covered, l.closedAt = fence, now; !batch.Empty() {
+	if l.covered, l.closedAt = fence, now; mustLog {
 		l.appended = l.Log.Append(batch)
 	}
 	return batch
@@ -224,7 +244,8 @@ func (l *logging) ask(asked inquiry) {
 
 // release sends what has waited for the log.
 func (q *Sequencer[S]) release(now time.Duration, send func(S, *Down)) {
-	for durable := q.durable(); len(q.held) > 0 && q.held[0].awaits <= durable; {
+	durable := q.durable()
+	for q.endOnceDurable(durable); len(q.held) > 0 && q.held[0].awaits <= durable; {
 		step := q.held[0]
 		q.held[0], q.held = heldStep[S]{}, q.held[1:]
 		for _, m := range step.messages {

@@ -50,9 +50,12 @@ type guardsState struct {
 	now      timestamp
 	complete times // The timestamps that complete batches cover.
 	logging  bool
-	gap      times // What the latest gap covers as a guard.
-	brief    times // The stamps of the guards in the log.
-	long     times
+	// While the log has stopped, unnamed says that no store is told so, and bridgeable that a successor would find it complete up to stoppedAt.
+	unnamed, bridgeable bool
+	stoppedAt           timestamp
+	gap                 times // What the latest gap covers as a guard.
+	brief               times // The stamps of the guards in the log.
+	long                times
 
 	leadership
 	lock    timestamp // Its min_commit_ts, or zero.
@@ -117,10 +120,20 @@ type guardMover func(what string, change func(n *guardsState))
 func (s *guardsState) tick() timestamp {
 	if s.now++; s.logging {
 		s.complete |= 1 << s.now
-	} else {
+	} else if !s.unnamed {
 		s.gap |= between(s.now, s.now+longLife)
 	}
 	return s.now
+}
+
+func (s *guardsState) stop(unnamed, bridgeable bool) {
+	s.left.Gaps--
+	if s.logging, s.unnamed, s.bridgeable = false, unnamed, bridgeable; bridgeable {
+		s.stoppedAt = s.now
+	}
+	if !unnamed {
+		s.gap = between(s.now, s.now+longLife)
+	}
 }
 
 func (x *guarding) oracleSteps(s *guardsState, move guardMover) {
@@ -130,9 +143,15 @@ func (x *guarding) oracleSteps(s *guardsState, move guardMover) {
 	move("a timestamp passes", func(n *guardsState) { n.tick() })
 	switch {
 	case s.logging && s.left.Gaps > 0:
-		move("the log stops, or the oracle is replaced", func(n *guardsState) {
-			n.left.Gaps--
-			n.logging, n.gap = false, between(s.now, s.now+longLife)
+		move("the oracle is replaced by one that begins in a gap", func(n *guardsState) { n.stop(false, !x.follows(BridgeSpansOneChange)) })
+		move("the log stops", func(n *guardsState) { n.stop(x.follows(GapAwaitsItsRecord), true) })
+	case s.bridgeable:
+		move("the log's stop is synced", func(n *guardsState) {
+			n.gap, n.unnamed, n.bridgeable, n.stoppedAt = between(s.stoppedAt, s.now+longLife), false, false, 0
+		})
+		move("a successor finds the log complete, and goes on with it", func(n *guardsState) {
+			n.complete |= between(s.stoppedAt+1, s.now+1)
+			n.logging, n.unnamed, n.bridgeable, n.stoppedAt = true, false, false, 0
 		})
 	case !s.logging && (!s.unguarded || !x.follows(LogAwaitsAllStores)):
 		move("the log begins", func(n *guardsState) {

@@ -149,6 +149,8 @@ var needs = map[Rule]struct {
 	NewLeaderAssumesFence:       {"NewLeaderAssumesFence", smallWorlds["guards, new leader"], CheckpointComplete},
 	MergeLosesGuards:            {"MergeLosesGuards", smallWorlds["guards, new leader"], CheckpointComplete},
 	GapBlinds:                   {"GapBlinds", smallWorlds["guards and gaps"], CheckpointComplete},
+	GapAwaitsItsRecord:          {"GapAwaitsItsRecord", smallWorlds["guards and gaps"], CheckpointComplete},
+	BridgeSpansOneChange:        {"BridgeSpansOneChange", smallWorlds["guards and gaps"], CheckpointComplete},
 	GapIsNeverBridged:           {"GapIsNeverBridged", smallWorlds["guards and gaps"], CheckpointComplete},
 	GuardsNeverStop:             {"GuardsNeverStop", smallWorlds["guards and gaps"], CheckpointComplete},
 	LogAwaitsAllStores:          {"LogAwaitsAllStores", smallWorlds["guards, upgrade"], CheckpointComplete},

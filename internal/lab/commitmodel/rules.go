@@ -102,6 +102,8 @@ const (
 	ProgressBlinds          // And past a slice of a catch-up.
 	GapBlinds               // And past a gap in the log.
 	GapIsNeverBridged       // No batch is complete across timestamps that an oracle may have named as a gap.
+	GapAwaitsItsRecord      // An oracle names a gap only once every successor will find that its log has stopped.
+	BridgeSpansOneChange    // An oracle goes on only with the log of the epoch just before its own.
 	LogAwaitsAllStores      // No batch is complete before every store is of a release with guards.
 	GuardsNeverStop         // A store keeps to guards and gaps even when it has heard that the log is off.
 	LeadIsBounded           // The checkpoint leads the frontier by no more than a position's evidence reaches back.

@@ -60,7 +60,7 @@ type Faults struct {
 	OldDisks      uint8 // One control node restarts with an old or empty disk.
 	Successors    uint8 // An oracle that is ending its predecessor's log is itself replaced.
 	Merges        uint8 // A range with two-phase locks is absorbed by its neighbour.
-	Gaps          uint8 // The log stops for a while, as it does between two oracles.
+	Gaps          uint8 // The log stops for a while, or its oracle is replaced.
 }
 
 // A Lie is a way in which the transaction's client departs from the protocol.

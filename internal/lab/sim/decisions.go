@@ -50,6 +50,10 @@ type segment struct {
 	logging bool
 	gap     sequence.Gap
 	openGap int // Its place among the guards.
+
+	// follows is the office whose log this one goes on with, if any. Its own batches wait in unpublished until that log has ended.
+	follows     *office
+	unpublished []*sequence.Batch
 }
 
 // RunWithLog is [Run] with a log of decisions that is switched on and off, capture nodes that join it, and nodes that stall.
@@ -151,11 +155,18 @@ func (o *office) beginSegment(floor timestamp.TS) {
 		return
 	}
 	o.sequencer.Log, o.floor = o, floor
-	o.End(floor)
 	if w.offices = append(w.offices, o); len(w.offices) == 1 {
+		o.End(floor)
 		return
 	}
 	old := w.offices[len(w.offices)-2]
+	// A real oracle goes by its own copy of the log, which may be behind.
+	if o.termsAt(floor).MayComplete() && !w.oneIn(4) {
+		o.follows, o.logging = old, true
+		o.sequencer.Continue(floor, w.now)
+	} else {
+		o.End(floor)
+	}
 	if !old.logging {
 		w.guards[old.openGap].until = floor.Add(sequence.MaxGuardLife)
 	}
@@ -168,14 +179,17 @@ func (o *office) beginSegment(floor timestamp.TS) {
 		}
 		for _, later := range w.offices {
 			later.answer()
+			later.publish()
 		}
 	})
 }
 
 // Terms implements sequence.Log, as do the methods that follow.
-func (o *office) Terms() sequence.Terms {
+func (o *office) Terms() sequence.Terms { return o.termsAt(o.latest()) }
+
+func (o *office) termsAt(now timestamp.TS) sequence.Terms {
 	s := o.w.setting
-	return sequence.Terms{Logs: true, Floor: o.floor, Complete: s.Mode != pb.DecisionLog_MODE_OFF && uint64(o.latest()) > s.LoggedFrom}
+	return sequence.Terms{Logs: true, Floor: o.floor, Complete: s.Mode != pb.DecisionLog_MODE_OFF && uint64(now) > s.LoggedFrom}
 }
 
 func (o *office) Begin() timestamp.TS {
@@ -235,11 +249,35 @@ func (o *office) Append(b *sequence.Batch) uint64 {
 func (o *office) Durable() uint64 { return o.durable }
 
 func (o *office) Publish(b *sequence.Batch) {
-	if !o.stopped {
+	o.unpublished = append(o.unpublished, b)
+	o.publish()
+}
+
+func (o *office) publish() {
+	if o.stopped || o.follows != nil && !o.follows.ended {
+		return
+	}
+	for _, b := range o.unpublished {
 		for _, c := range o.w.captures {
-			c.sendBatch(b)
+			c.sendBatch(b, o)
 		}
 	}
+	o.unpublished = nil
+}
+
+// bridge returns what a capture node gets when it asks for the batches between two timestamps.
+func (o *office) bridge(after, until timestamp.TS) []*sequence.Batch {
+	if o.follows == nil || until != o.floor || after >= until {
+		return nil
+	}
+	bridge := sequence.Bridge(o.follows.batches, 0, after, until)
+	o.w.count("log: changes of oracle bridged", min(len(bridge), 1))
+	for _, b := range bridge {
+		if !b.Empty() {
+			o.w.count("log: batches in bridges", 1)
+		}
+	}
+	return bridge
 }
 
 func (o *office) Ask(names []sequence.Name, then func([]sequence.Verdict)) {
@@ -291,7 +329,7 @@ func (s *session) auditAnswers(m *sequence.Down) {
 }
 
 func (w *world) inCompleteBatch(ts timestamp.TS) bool {
-	return slices.ContainsFunc(w.offices, func(o *office) bool { return o.logging && o.gap.End < ts && ts <= o.latest() })
+	return slices.ContainsFunc(w.offices, func(o *office) bool { return o.logging && max(o.gap.End, o.floor) < ts && ts <= o.latest() })
 }
 
 // auditLog demands that each transaction whose stamp is still in the log has committed, unless it would have left no version. It follows settle.

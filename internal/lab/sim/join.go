@@ -7,6 +7,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -17,14 +18,15 @@ type joining struct {
 	join *join.Core // Nil in other runs, and where the log may be lost.
 	mode pb.DecisionLog_Mode
 	// deaf is positive while the node misses batches. Those that it gets arrive in order, by batchAt.
-	deaf    int
-	batchAt time.Duration
-	unread  []func() // What has arrived while it was paused.
+	deaf      int
+	batchAt   time.Duration
+	lastFence timestamp.TS
+	unread    []func() // What has arrived while it was paused.
 }
 
 func (c *capture) startJoin() {
 	if w := c.w; w.setting != nil && !w.forgets {
-		c.join, c.unread = join.New(pick(w, 4<<10, 1<<20, 1<<20, 1<<20)), nil
+		c.join, c.unread, c.lastFence = join.New(pick(w, 4<<10, 1<<20, 1<<20, 1<<20)), nil, 0
 	}
 }
 
@@ -49,10 +51,17 @@ func (p *process) offer(serial uint64, part *txn.Effects) {
 	}
 }
 
-func (c *capture) sendBatch(b *sequence.Batch) {
+func (c *capture) sendBatch(b *sequence.Batch, from *office) {
 	if w := c.w; c.deaf == 0 {
 		c.batchAt = max(c.batchAt, w.now+w.latency())
-		w.after(c.batchAt-w.now, func() { c.feed(func() { c.join.Batch(b) }) })
+		w.after(c.batchAt-w.now, func() { c.feed(func() { c.takeBatch(b, from) }) })
+	}
+}
+
+func (c *capture) takeBatch(b *sequence.Batch, from *office) {
+	for _, b := range append(from.bridge(c.lastFence, b.After), b) {
+		c.join.Batch(b)
+		c.lastFence = max(c.lastFence, b.Fence)
 	}
 }
 
