@@ -67,6 +67,13 @@ func (s decisionsService) Relay(req *pb.RelayRequest, stream pb.Decisions_RelayS
 	return unavailable(s.oracle.Decisions().Relay(req, stream))
 }
 
+func (s decisionsService) Bridge(req *pb.BridgeRequest, stream pb.Decisions_BridgeServer) error {
+	if err := s.serving(); err != nil {
+		return unavailable(err)
+	}
+	return unavailable(s.oracle.Decisions().Bridge(req, stream))
+}
+
 func (s decisionsService) Replicate(stream pb.Decisions_ReplicateServer) error {
 	if err := s.syncVersion(); err != nil {
 		return unavailable(err)

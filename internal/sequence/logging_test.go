@@ -210,7 +210,7 @@ func TestCompleteBatchesFollowOneAnotherWithinAStretchAndNeverBeyondIt(t *testin
 			covered = append(covered, [2]timestamp.TS{b.After, b.Fence})
 		}
 	}
-	if !slices.Equal(covered, w.stretches) || len(covered) < 3 || len(w.batches) != int(start) {
+	if !slices.Equal(covered, w.stretches) || len(covered) < 3 || len(slices.DeleteFunc(w.batches, (*Batch).Empty)) != int(start) {
 		t.Errorf("the batches cover %v, the stores were told of %v, and %d were logged", covered, w.stretches, len(w.batches))
 	}
 }

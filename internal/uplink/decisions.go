@@ -9,11 +9,15 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // maxUploadTime bounds an offer of decisions, which may have some tens of megabytes.
 const maxUploadTime = 30 * time.Second
+
+// maxBridgeTime bounds the wait for a new oracle to end its predecessor's log. A gap would cost about as long.
+const maxBridgeTime = 2 * time.Second
 
 // FollowDecisions passes on the batches of the log of decisions, from the present until ctx ends. Call it only while the view has a DecisionLog.
 // It calls take for one batch at a time, in the order of their fences. Batches may be missed, and the caller must look at their timelines.
@@ -22,21 +26,43 @@ func (l *Link) FollowDecisions(ctx context.Context, take func(*sequence.Batch)) 
 	var mu sync.Mutex
 	last := new(sequence.Batch)
 	inOrder := func(b *sequence.Batch) {
-		mu.Lock()
-		defer mu.Unlock()
 		if b.Fence > last.Fence || b.Timeline != last.Timeline { // A deposed oracle's may come late.
 			last.Fence, last.Timeline = b.Fence, b.Timeline
 			take(b)
 		}
 	}
 	for _, c := range l.controls {
+		bridged := func(b *sequence.Batch) {
+			mu.Lock()
+			defer mu.Unlock()
+			if b.Complete && b.Timeline == last.Timeline && b.After > last.Fence {
+				l.bridge(ctx, c, last.Fence, b.After, inOrder)
+			}
+			inOrder(b)
+		}
 		wg.Go(func() {
 			for ok := true; ok; ok = sleep.For(ctx, retryPause) {
-				_ = l.followDecisionsAt(ctx, c, inOrder) // A gap costs capture only time.
+				_ = l.followDecisionsAt(ctx, c, bridged) // A gap costs capture only time.
 			}
 		})
 	}
 	wg.Wait()
+}
+
+// bridge takes the batches between two timestamps, if those are a new oracle's first and its predecessor's. What it misses is a gap.
+func (l *Link) bridge(ctx context.Context, c *control, after, until timestamp.TS, take func(*sequence.Batch)) {
+	ctx, cancel := context.WithTimeout(ctx, maxBridgeTime)
+	defer cancel()
+	stream, err := pb.NewDecisionsClient(c.conn).Bridge(ctx, &pb.BridgeRequest{ClusterId: l.ClusterID(), After: uint64(after), Until: uint64(until)})
+	for err == nil {
+		var sent *pb.DecisionBatch
+		var b *sequence.Batch
+		if sent, err = stream.Recv(); err == nil {
+			if b, err = sequence.BatchOf(sent); err == nil {
+				take(b)
+			}
+		}
+	}
 }
 
 func (l *Link) followDecisionsAt(ctx context.Context, c *control, take func(*sequence.Batch)) error {

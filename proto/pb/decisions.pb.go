@@ -534,6 +534,67 @@ func (x *RelayRequest) GetTagged() bool {
 	return false
 }
 
+type BridgeRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The fence of the caller's last batch, and what its next one follows.
+	After         uint64 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
+	Until         uint64 `protobuf:"fixed64,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BridgeRequest) Reset() {
+	*x = BridgeRequest{}
+	mi := &file_decisions_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BridgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BridgeRequest) ProtoMessage() {}
+
+func (x *BridgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_decisions_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BridgeRequest.ProtoReflect.Descriptor instead.
+func (*BridgeRequest) Descriptor() ([]byte, []int) {
+	return file_decisions_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BridgeRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *BridgeRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *BridgeRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // A DecisionOffer is a capture node's batches that the stores may not have committed. It has none until they are wanted.
 type DecisionOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -545,7 +606,7 @@ type DecisionOffer struct {
 
 func (x *DecisionOffer) Reset() {
 	*x = DecisionOffer{}
-	mi := &file_decisions_proto_msgTypes[7]
+	mi := &file_decisions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +618,7 @@ func (x *DecisionOffer) String() string {
 func (*DecisionOffer) ProtoMessage() {}
 
 func (x *DecisionOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[7]
+	mi := &file_decisions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +631,7 @@ func (x *DecisionOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionOffer.ProtoReflect.Descriptor instead.
 func (*DecisionOffer) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{7}
+	return file_decisions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DecisionOffer) GetAddress() string {
@@ -606,7 +667,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_decisions_proto_msgTypes[8]
+	mi := &file_decisions_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +679,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[8]
+	mi := &file_decisions_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +692,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{8}
+	return file_decisions_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogSegment) GetId() uint64 {
@@ -689,7 +750,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_decisions_proto_msgTypes[9]
+	mi := &file_decisions_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +762,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[9]
+	mi := &file_decisions_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +775,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{9}
+	return file_decisions_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogEntry) GetSegment() uint64 {
@@ -754,7 +815,7 @@ type LogAppend struct {
 
 func (x *LogAppend) Reset() {
 	*x = LogAppend{}
-	mi := &file_decisions_proto_msgTypes[10]
+	mi := &file_decisions_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +827,7 @@ func (x *LogAppend) String() string {
 func (*LogAppend) ProtoMessage() {}
 
 func (x *LogAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[10]
+	mi := &file_decisions_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +840,7 @@ func (x *LogAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAppend.ProtoReflect.Descriptor instead.
 func (*LogAppend) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{10}
+	return file_decisions_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogAppend) GetClusterId() uint64 {
@@ -832,7 +893,7 @@ type LogReceipt struct {
 
 func (x *LogReceipt) Reset() {
 	*x = LogReceipt{}
-	mi := &file_decisions_proto_msgTypes[11]
+	mi := &file_decisions_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +905,7 @@ func (x *LogReceipt) String() string {
 func (*LogReceipt) ProtoMessage() {}
 
 func (x *LogReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_decisions_proto_msgTypes[11]
+	mi := &file_decisions_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +918,7 @@ func (x *LogReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReceipt.ProtoReflect.Descriptor instead.
 func (*LogReceipt) Descriptor() ([]byte, []int) {
-	return file_decisions_proto_rawDescGZIP(), []int{11}
+	return file_decisions_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogReceipt) GetHeads() map[uint64]uint64 {
@@ -931,7 +992,12 @@ const file_decisions_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06tagged\x18\x04 \x01(\bR\x06tagged\"`\n" +
+	"\x06tagged\x18\x04 \x01(\bR\x06tagged\"Z\n" +
+	"\rBridgeRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x06R\x05until\"`\n" +
 	"\rDecisionOffer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\abatches\x18\x02 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\"\x88\x01\n" +
@@ -968,10 +1034,11 @@ const file_decisions_proto_rawDesc = "" +
 	"\n" +
 	"HeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xdc\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa2\x02\n" +
 	"\tDecisions\x12L\n" +
 	"\x06Follow\x12$.rangefeed.v1.FollowDecisionsRequest\x1a\x1a.rangefeed.v1.DecisionNews0\x01\x12=\n" +
-	"\x05Relay\x12\x1a.rangefeed.v1.RelayRequest\x1a\x16.rangefeed.v1.LogEntry0\x01\x12B\n" +
+	"\x05Relay\x12\x1a.rangefeed.v1.RelayRequest\x1a\x16.rangefeed.v1.LogEntry0\x01\x12D\n" +
+	"\x06Bridge\x12\x1b.rangefeed.v1.BridgeRequest\x1a\x1b.rangefeed.v1.DecisionBatch0\x01\x12B\n" +
 	"\tReplicate\x12\x17.rangefeed.v1.LogAppend\x1a\x18.rangefeed.v1.LogReceipt(\x010\x01B)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
@@ -987,7 +1054,7 @@ func file_decisions_proto_rawDescGZIP() []byte {
 }
 
 var file_decisions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_decisions_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_decisions_proto_goTypes = []any{
 	(DecisionLog_Mode)(0),          // 0: rangefeed.v1.DecisionLog.Mode
 	(*DecisionLog)(nil),            // 1: rangefeed.v1.DecisionLog
@@ -997,33 +1064,36 @@ var file_decisions_proto_goTypes = []any{
 	(*DecisionBatches)(nil),        // 5: rangefeed.v1.DecisionBatches
 	(*DecisionNews)(nil),           // 6: rangefeed.v1.DecisionNews
 	(*RelayRequest)(nil),           // 7: rangefeed.v1.RelayRequest
-	(*DecisionOffer)(nil),          // 8: rangefeed.v1.DecisionOffer
-	(*LogSegment)(nil),             // 9: rangefeed.v1.LogSegment
-	(*LogEntry)(nil),               // 10: rangefeed.v1.LogEntry
-	(*LogAppend)(nil),              // 11: rangefeed.v1.LogAppend
-	(*LogReceipt)(nil),             // 12: rangefeed.v1.LogReceipt
-	nil,                            // 13: rangefeed.v1.LogAppend.HeadsEntry
-	nil,                            // 14: rangefeed.v1.LogReceipt.HeadsEntry
+	(*BridgeRequest)(nil),          // 8: rangefeed.v1.BridgeRequest
+	(*DecisionOffer)(nil),          // 9: rangefeed.v1.DecisionOffer
+	(*LogSegment)(nil),             // 10: rangefeed.v1.LogSegment
+	(*LogEntry)(nil),               // 11: rangefeed.v1.LogEntry
+	(*LogAppend)(nil),              // 12: rangefeed.v1.LogAppend
+	(*LogReceipt)(nil),             // 13: rangefeed.v1.LogReceipt
+	nil,                            // 14: rangefeed.v1.LogAppend.HeadsEntry
+	nil,                            // 15: rangefeed.v1.LogReceipt.HeadsEntry
 }
 var file_decisions_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.DecisionLog.mode:type_name -> rangefeed.v1.DecisionLog.Mode
 	3,  // 1: rangefeed.v1.DecisionBatch.guards:type_name -> rangefeed.v1.Guard
 	2,  // 2: rangefeed.v1.DecisionBatches.batches:type_name -> rangefeed.v1.DecisionBatch
-	10, // 3: rangefeed.v1.DecisionNews.entries:type_name -> rangefeed.v1.LogEntry
+	11, // 3: rangefeed.v1.DecisionNews.entries:type_name -> rangefeed.v1.LogEntry
 	2,  // 4: rangefeed.v1.DecisionOffer.batches:type_name -> rangefeed.v1.DecisionBatch
 	2,  // 5: rangefeed.v1.LogEntry.batch:type_name -> rangefeed.v1.DecisionBatch
-	13, // 6: rangefeed.v1.LogAppend.heads:type_name -> rangefeed.v1.LogAppend.HeadsEntry
-	10, // 7: rangefeed.v1.LogAppend.entries:type_name -> rangefeed.v1.LogEntry
-	14, // 8: rangefeed.v1.LogReceipt.heads:type_name -> rangefeed.v1.LogReceipt.HeadsEntry
-	10, // 9: rangefeed.v1.LogReceipt.entries:type_name -> rangefeed.v1.LogEntry
+	14, // 6: rangefeed.v1.LogAppend.heads:type_name -> rangefeed.v1.LogAppend.HeadsEntry
+	11, // 7: rangefeed.v1.LogAppend.entries:type_name -> rangefeed.v1.LogEntry
+	15, // 8: rangefeed.v1.LogReceipt.heads:type_name -> rangefeed.v1.LogReceipt.HeadsEntry
+	11, // 9: rangefeed.v1.LogReceipt.entries:type_name -> rangefeed.v1.LogEntry
 	4,  // 10: rangefeed.v1.Decisions.Follow:input_type -> rangefeed.v1.FollowDecisionsRequest
 	7,  // 11: rangefeed.v1.Decisions.Relay:input_type -> rangefeed.v1.RelayRequest
-	11, // 12: rangefeed.v1.Decisions.Replicate:input_type -> rangefeed.v1.LogAppend
-	6,  // 13: rangefeed.v1.Decisions.Follow:output_type -> rangefeed.v1.DecisionNews
-	10, // 14: rangefeed.v1.Decisions.Relay:output_type -> rangefeed.v1.LogEntry
-	12, // 15: rangefeed.v1.Decisions.Replicate:output_type -> rangefeed.v1.LogReceipt
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
+	8,  // 12: rangefeed.v1.Decisions.Bridge:input_type -> rangefeed.v1.BridgeRequest
+	12, // 13: rangefeed.v1.Decisions.Replicate:input_type -> rangefeed.v1.LogAppend
+	6,  // 14: rangefeed.v1.Decisions.Follow:output_type -> rangefeed.v1.DecisionNews
+	11, // 15: rangefeed.v1.Decisions.Relay:output_type -> rangefeed.v1.LogEntry
+	2,  // 16: rangefeed.v1.Decisions.Bridge:output_type -> rangefeed.v1.DecisionBatch
+	13, // 17: rangefeed.v1.Decisions.Replicate:output_type -> rangefeed.v1.LogReceipt
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1040,7 +1110,7 @@ func file_decisions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_decisions_proto_rawDesc), len(file_decisions_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Decisions_Follow_FullMethodName    = "/rangefeed.v1.Decisions/Follow"
 	Decisions_Relay_FullMethodName     = "/rangefeed.v1.Decisions/Relay"
+	Decisions_Bridge_FullMethodName    = "/rangefeed.v1.Decisions/Bridge"
 	Decisions_Replicate_FullMethodName = "/rangefeed.v1.Decisions/Replicate"
 )
 
@@ -38,6 +39,9 @@ type DecisionsClient interface {
 	// Relay is for capture nodes too. It sends the large batches of one segment, which Follow only names, as this node syncs them.
 	// Such a batch is not durable until Follow has named it. Relay fails if this node has given up a batch that is due.
 	Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogEntry], error)
+	// Bridge is for a capture node whose last batch is from the oracle before this one. It sends complete batches that lead from there
+	// to the first of this oracle's, once it knows where its predecessor's have ended. It sends nothing if it cannot vouch for all that time.
+	Bridge(ctx context.Context, in *BridgeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DecisionBatch], error)
 	// Replicate is how the oracle keeps another control node's copy of the log. The first message shuts out all earlier epochs.
 	Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LogAppend, LogReceipt], error)
 }
@@ -88,9 +92,28 @@ func (c *decisionsClient) Relay(ctx context.Context, in *RelayRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Decisions_RelayClient = grpc.ServerStreamingClient[LogEntry]
 
+func (c *decisionsClient) Bridge(ctx context.Context, in *BridgeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DecisionBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Decisions_ServiceDesc.Streams[2], Decisions_Bridge_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BridgeRequest, DecisionBatch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Decisions_BridgeClient = grpc.ServerStreamingClient[DecisionBatch]
+
 func (c *decisionsClient) Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LogAppend, LogReceipt], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Decisions_ServiceDesc.Streams[2], Decisions_Replicate_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Decisions_ServiceDesc.Streams[3], Decisions_Replicate_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +136,9 @@ type DecisionsServer interface {
 	// Relay is for capture nodes too. It sends the large batches of one segment, which Follow only names, as this node syncs them.
 	// Such a batch is not durable until Follow has named it. Relay fails if this node has given up a batch that is due.
 	Relay(*RelayRequest, grpc.ServerStreamingServer[LogEntry]) error
+	// Bridge is for a capture node whose last batch is from the oracle before this one. It sends complete batches that lead from there
+	// to the first of this oracle's, once it knows where its predecessor's have ended. It sends nothing if it cannot vouch for all that time.
+	Bridge(*BridgeRequest, grpc.ServerStreamingServer[DecisionBatch]) error
 	// Replicate is how the oracle keeps another control node's copy of the log. The first message shuts out all earlier epochs.
 	Replicate(grpc.BidiStreamingServer[LogAppend, LogReceipt]) error
 	mustEmbedUnimplementedDecisionsServer()
@@ -130,6 +156,9 @@ func (UnimplementedDecisionsServer) Follow(*FollowDecisionsRequest, grpc.ServerS
 }
 func (UnimplementedDecisionsServer) Relay(*RelayRequest, grpc.ServerStreamingServer[LogEntry]) error {
 	return status.Errorf(codes.Unimplemented, "method Relay not implemented")
+}
+func (UnimplementedDecisionsServer) Bridge(*BridgeRequest, grpc.ServerStreamingServer[DecisionBatch]) error {
+	return status.Errorf(codes.Unimplemented, "method Bridge not implemented")
 }
 func (UnimplementedDecisionsServer) Replicate(grpc.BidiStreamingServer[LogAppend, LogReceipt]) error {
 	return status.Errorf(codes.Unimplemented, "method Replicate not implemented")
@@ -177,6 +206,17 @@ func _Decisions_Relay_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Decisions_RelayServer = grpc.ServerStreamingServer[LogEntry]
 
+func _Decisions_Bridge_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BridgeRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(DecisionsServer).Bridge(m, &grpc.GenericServerStream[BridgeRequest, DecisionBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Decisions_BridgeServer = grpc.ServerStreamingServer[DecisionBatch]
+
 func _Decisions_Replicate_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(DecisionsServer).Replicate(&grpc.GenericServerStream[LogAppend, LogReceipt]{ServerStream: stream})
 }
@@ -200,6 +240,11 @@ var Decisions_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Relay",
 			Handler:       _Decisions_Relay_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Bridge",
+			Handler:       _Decisions_Bridge_Handler,
 			ServerStreams: true,
 		},
 		{

@@ -68,9 +68,10 @@ type Config struct {
 
 // A Keeper has one node's copy of the log. It is safe for concurrent use, and works while Run does.
 type Keeper struct {
-	cfg   Config
-	files atomic.Pointer[files]
-	hub   hub
+	cfg    Config
+	files  atomic.Pointer[files]
+	hub    hub
+	writer atomic.Pointer[Writer] // The latest, if this node has been the oracle.
 
 	mu   sync.Mutex
 	copy Copy

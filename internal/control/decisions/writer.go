@@ -74,6 +74,7 @@ func (k *Keeper) NewWriter(e Epoch) *Writer {
 	k.beWholeFrom(e.Number)
 	own, _, _ := k.receipt(e.Number)
 	w.witnesses[nodes-1] = own.GetWholeFrom()
+	k.writer.Store(w)
 	return w
 }
 

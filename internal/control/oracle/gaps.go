@@ -6,7 +6,7 @@ import (
 )
 
 // The stores take each gap in the log of decisions as a guard of all keys, so they need no other while the log is off.
-// Every epoch begins in a gap, since its predecessor may have named one that is on no disk.
+// An epoch begins in a gap, unless it goes on with its predecessor's complete batches. See sequence.Bridge.
 
 // Gap returns the latest gap that this node knows of. While no log is kept, it reaches every timestamp that the node has handed out.
 func (o *Oracle) Gap() sequence.Gap {
@@ -31,6 +31,14 @@ func (t *term) latestGap() sequence.Gap {
 		t.gap.End = t.clock.last
 	}
 	return t.gap
+}
+
+// continueLogging has a term that has yet to serve begin with no gap, and returns its floor.
+func (t *term) continueLogging() timestamp.TS {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.logging, t.gap = true, sequence.Gap{}
+	return t.clock.last
 }
 
 // beginLogging ends the gap, unless the oracle has no timestamp to spare. The next complete batch must follow on from after.
