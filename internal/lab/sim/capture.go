@@ -169,6 +169,12 @@ func (s *stream) receive(encoded []byte, unguarded timestamp.TS) {
 	c.waiting.Add(changes)
 	requests, err := c.core.Apply(s.p.store, frame, epoch.Add(w.now))
 	if tooOld, ok := errors.AsType[*subscriber.TooOldError](err); ok {
+		if c.sealed >= tooOld.Horizon { // The join has taken the consumer past the horizon, so it reads on from the stores.
+			w.note("frontiers overtaken by the horizon", c.index)
+			c.hangUp(history.Broken)
+			c.restart(c.sealed)
+			return
+		}
 		w.note("feeds overtaken by the horizon", c.index)
 		c.conn.Horizon = history.TS(tooOld.Horizon)
 		c.hangUp(history.TooOld)
