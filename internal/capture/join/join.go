@@ -109,7 +109,7 @@ type Counts struct {
 	Decisions, LateParts uint64
 	// Joined counts the changes that the join had before the frontier passed them. Each is compared.
 	Joined uint64
-	// Shed counts the times that something was given up for want of memory.
+	// Shed counts the times that something was given up for want of memory. A part counts only once it is stamped, since most that wait so long never are.
 	Shed uint64
 }
 
@@ -133,8 +133,7 @@ func (c *Core) Parts(f *Frame) {
 	c.parts.add(f, max(c.head, c.frontier))
 	// A writer that leaves a part out has the others dropped, and drops are not logged.
 	for c.parts.bytes > c.maxBytes/partsShare {
-		c.parts.dropOldest()
-		c.counts.Shed++
+		c.parts.shedOldest()
 	}
 }
 
@@ -173,7 +172,11 @@ func (c *Core) gather(b *sequence.Batch) {
 			case found:
 				s.changes = append(s.changes, changes.Stamp(commit)...)
 			default:
-				c.counts.LateParts++
+				if c.parts.wasShed(part) {
+					c.counts.Shed++
+				} else {
+					c.counts.LateParts++
+				}
 				s.holes = append(s.holes, hole{commit, part})
 			}
 		}

@@ -259,6 +259,25 @@ func TestPartsWithoutADecisionAreForgotten(t *testing.T) {
 	}
 }
 
+func TestAPartCountsAsShedOnlyIfItIsStampedAfterAll(t *testing.T) {
+	c := New(40 * frameBytes)
+	for serial := range uint64(100) {
+		f, err := ReadFrame(1, &pb.PartsFrame{First: serial, Sizes: []uint32{0}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Parts(f)
+	}
+	if shed := c.Counts().Shed; shed != 0 || c.parts.has(sequence.Serial{Store: 1}) {
+		t.Fatalf("with no stamp, %d were counted, or the oldest part is still there", shed)
+	}
+	b := &sequence.Batch{Fence: 10, Complete: true}
+	b.Add(sequence.Name{}, 5, []sequence.Serial{{Store: 1, Number: 3}, {Store: 1, Number: 99}, {Store: 1, Number: 100}})
+	if c.Batch(b); c.Counts().Shed != 1 || c.Counts().LateParts != 1 {
+		t.Errorf("of a part that was given up, one that is there and one that is late, the counts are %+v", c.Counts())
+	}
+}
+
 func FuzzFrameOfParts(f *testing.F) {
 	one := change.Block(nil).Append(change.Change{Key: []byte("k"), Value: []byte("v")})
 	for _, m := range []*pb.PartsFrame{

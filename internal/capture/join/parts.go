@@ -65,6 +65,8 @@ type parts struct {
 	sources map[source]*[]slot // Each in order of serial.
 	byAge   *list.List
 	bytes   int
+	// shed has, for each store, the last part that was given up for want of memory.
+	shed map[uint64]sequence.Serial
 }
 
 // A slot repeats its frame's end, so that a search touches no other frame.
@@ -83,7 +85,9 @@ func search(slots []slot, serial uint64) int {
 	return sort.Search(len(slots), func(i int) bool { return slots[i].next > serial })
 }
 
-func newParts() parts { return parts{sources: map[source]*[]slot{}, byAge: list.New()} }
+func newParts() parts {
+	return parts{sources: map[source]*[]slot{}, byAge: list.New(), shed: map[uint64]sequence.Serial{}}
+}
 
 // add leaves out a frame that does not follow its source's last, as from a stream that has been replaced.
 func (p *parts) add(f *Frame, now timestamp.TS) {
@@ -139,10 +143,19 @@ func (p *parts) drop(f *Frame) {
 
 func (p *parts) oldest() *Frame { return p.byAge.Front().Value.(*Frame) }
 
-func (p *parts) dropOldest() { p.drop(p.oldest()) }
+func (p *parts) shedOldest() {
+	f := p.oldest()
+	p.shed[f.source.store] = sequence.Serial{Store: f.source.store, Incarnation: f.source.incarnation, Number: f.next() - 1}
+	p.drop(f)
+}
+
+func (p *parts) wasShed(o sequence.Serial) bool {
+	last, found := p.shed[o.Store]
+	return found && last.Incarnation == o.Incarnation && o.Number <= last.Number
+}
 
 func (p *parts) expire(now timestamp.TS) {
 	for p.byAge.Len() > 0 && p.oldest().heardAt.Add(partLife) < now {
-		p.dropOldest()
+		p.drop(p.oldest())
 	}
 }
