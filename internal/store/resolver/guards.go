@@ -25,9 +25,11 @@ import (
 const (
 	// A range's first guard in a while is brief, since capture waits for the range for as long. Any that follow last longer.
 	briefLife, longLife = 250 * time.Millisecond, sequence.MaxGuardLife
-	// Once manyRanges have needed a guard within longLife, the store keeps one of all keys instead, until fewer than fewRanges do.
-	// Its prewrites then wait for none, and the checkpoint is the frontier. A store that went to and fro would have both costs.
+	// Once manyRanges have begun to need a guard within longLife, the store keeps one of all keys instead, until fewer than fewRanges do.
+	// Its prewrites then wait for none, and the whole cluster's checkpoint is the frontier. A store that went to and fro would have both costs.
 	manyRanges, fewRanges = 8, 3
+	// A range that goes on needing a guard makes no prewrite wait, and costs only its renewals. So it counts for 1/steadyPerNew of one that begins to.
+	steadyPerNew = 16
 	// maxStretches bounds a cover. To forget a guard is always safe.
 	maxStretches = 16
 )
@@ -102,9 +104,9 @@ type guards struct {
 	wanted  []Guard
 	// unguarded is the highest that a range with two-phase locks has been resolved to beyond its guards.
 	unguarded timestamp.TS
-	// So many ranges have needed a guard in the period that ends at periodEnd, and in the one before.
+	// These weigh the ranges that have needed a guard in the period that ends at periodEnd, and in the one that ended at lastEnd.
 	needy, needyBefore int
-	periodEnd          timestamp.TS
+	periodEnd, lastEnd timestamp.TS
 	many               bool
 }
 
@@ -161,8 +163,12 @@ func twoPhase(h *txn.Holder) bool { return !h.Sequenced() }
 // keepGuarded asks for a guard if r's latest is past half its life.
 func (rs *Resolver) keepGuarded(r *Range, now timestamp.TS) {
 	if rs.count(now); r.countedIn != rs.periodEnd {
-		r.countedIn, rs.needy = rs.periodEnd, rs.needy+1
-		rs.many = rs.many || rs.needy >= manyRanges
+		weight := steadyPerNew
+		if r.countedIn != 0 && r.countedIn == rs.lastEnd {
+			weight = 1
+		}
+		r.countedIn, rs.needy = rs.periodEnd, rs.needy+weight
+		rs.many = rs.many || rs.needy >= manyRanges*steadyPerNew
 	}
 	switch {
 	case !rs.logging:
@@ -199,7 +205,7 @@ func (rs *Resolver) ask(c *cover, keys span.Span, life time.Duration) {
 // count begins a new period if the last has ended.
 func (g *guards) count(now timestamp.TS) {
 	if now >= g.periodEnd {
-		g.many = g.many && max(g.needy, g.needyBefore) >= fewRanges && now < g.periodEnd.Add(longLife)
-		g.needy, g.needyBefore, g.periodEnd = 0, g.needy, now.Add(longLife)
+		g.many = g.many && max(g.needy, g.needyBefore) >= fewRanges*steadyPerNew && now < g.periodEnd.Add(longLife)
+		g.needy, g.needyBefore, g.lastEnd, g.periodEnd = 0, g.needy, g.periodEnd, now.Add(longLife)
 	}
 }

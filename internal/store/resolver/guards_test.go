@@ -144,6 +144,29 @@ func TestAStoreThatNeedsManyGuardsKeepsOneOfAllKeysForAsLong(t *testing.T) {
 	}
 }
 
+func TestSomeDozenRangesWithSteadyLocksKeepTheirOwnGuardsAndNoLockWaits(t *testing.T) {
+	s, ranges := loggedStore(40)
+	lockAll := func() (waited bool) {
+		for _, r := range ranges {
+			waited = !s.mayLock(r) || waited
+		}
+		return waited
+	}
+	lockAll()
+	s.grant()
+	for i := range 10 * longLife / interval {
+		if lockAll() {
+			t.Fatalf("a lock waited in round %d", i)
+		}
+		s.round()
+		for _, g := range s.grant() {
+			if i > 3*longLife/interval && len(g.Span.End) == 0 {
+				t.Fatalf("in round %d the store still holds the whole cluster's checkpoint to the frontier", i)
+			}
+		}
+	}
+}
+
 func TestASplitKeepsAGuardAndAMergeLosesEvenOneThatIsOnItsWay(t *testing.T) {
 	s, ranges := loggedStore(1)
 	r := ranges[0]
