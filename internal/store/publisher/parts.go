@@ -30,7 +30,7 @@ type Part interface {
 	AppendChanges(change.Block) change.Block
 }
 
-// parts passes the parts that the loop proposes to the streams of capture's join. Nobody ever waits for a stream.
+// parts passes the parts that the loop proposes to the streams of capture's join. Nobody ever waits for a capture node.
 type parts struct {
 	mu       sync.Mutex
 	streams  []*partStream
@@ -54,8 +54,16 @@ func (b *bundle) bytes() int {
 
 type partStream struct {
 	ready  chan struct{}
-	unsent []bundle // parts.mu guards these two.
+	unsent []bundle // parts.mu guards the rest.
 	bytes  int
+	// framing is the first part that the stream has taken and has yet to send, or 0. While sending, it may be waiting for capture.
+	framing uint64
+	sending bool
+}
+
+// owes reports whether the stream has yet to send a part, for no other reason than that the store has had no time.
+func (st *partStream) owes(serial uint64) bool {
+	return !st.sending && (st.framing != 0 && st.framing <= serial || len(st.unsent) > 0 && st.unsent[0].first <= serial)
 }
 
 // Offer takes a part whose locks have just been proposed. Serials must rise.
@@ -78,8 +86,9 @@ func (s *Server) Offer(serial uint64, part Part) {
 	}
 }
 
-// Precede is called before each message to the oracle, and returns how long that must wait.
-// So parts go at the pace of votes, and mostly leave while their locks are still being replicated.
+// Precede is called before each message to the oracle, and returns how long that must wait before it asks again.
+// So parts go at the pace of votes, and mostly leave while their locks are still being replicated. On a store that is
+// short of cores they may not, and the votes then wait, since a stamp without its part would hold everybody's checkpoint.
 func (s *Server) Precede(m *sequence.Up) (wait time.Duration) {
 	var serial uint64
 	for i := range m.Votes {
@@ -95,6 +104,9 @@ func (s *Server) Precede(m *sequence.Up) (wait time.Duration) {
 		return headStart
 	case time.Since(p.handedAt) >= partsEvery:
 		s.handOverLocked()
+	}
+	if serial != 0 && slices.ContainsFunc(p.streams, func(st *partStream) bool { return st.owes(serial) }) {
+		return headStart
 	}
 	return 0
 }
@@ -149,7 +161,9 @@ func (s *Server) Parts(hello *pb.StreamHello, rpc pb.Publisher_PartsServer) erro
 			if err := hello.GetTarget().Check(s.cfg.Cluster, s.cfg.Store, s.cfg.Timeline); err != nil {
 				return err
 			}
-			if err := rpc.Send(frameOf(run, s.cfg.Incarnation, shard)); err != nil {
+			frame := frameOf(run, s.cfg.Incarnation, shard)
+			s.parts.beginSending(st)
+			if err := rpc.Send(frame); err != nil {
 				return err
 			}
 		}
@@ -183,7 +197,16 @@ func (p *parts) takeRun(st *partStream) (run []*bundle) {
 		bytes += st.unsent[0].bytes()
 		run = append(run, st.takeOldest())
 	}
+	if st.framing, st.sending = 0, false; len(run) > 0 {
+		st.framing = run[0].first
+	}
 	return run
+}
+
+func (p *parts) beginSending(st *partStream) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	st.framing, st.sending = 0, true
 }
 
 // frameOf keeps the changes of one shard. Every part has a size, since capture must know that it lacks nothing of it.

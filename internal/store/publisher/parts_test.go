@@ -37,12 +37,21 @@ func TestAVoteWaitsOnlyIfItsPartHasNotLeft(t *testing.T) {
 		t.Fatalf("a mark waits %s, after %d bundles", wait, len(st.unsent))
 	}
 	s.Offer(2, keysPart{"b"})
+	for _, step := range []func(){func() { s.parts.takeRun(st) }, func() { s.parts.beginSending(st) }} {
+		if s.Precede(voteFor(1)) == 0 {
+			t.Fatal("a vote overtakes a part that its stream has had no time to send")
+		}
+		step()
+	}
 	if wait := s.Precede(voteFor(1)); wait != 0 {
 		t.Fatalf("the vote for a part that has left waits %s", wait)
 	}
 	s.Offer(3, keysPart{"c"})
 	if wait := s.Precede(voteFor(3)); wait == 0 || st.unsent[len(st.unsent)-1].next() != 4 {
 		t.Fatalf("the vote for a part that had not left waits %s, and the stream has %+v", wait, st.unsent)
+	}
+	if wait := s.Precede(voteFor(3)); wait != 0 {
+		t.Fatalf("a vote waits %s for a stream that capture does not read", wait)
 	}
 	s.parts.detach(st)
 	s.Offer(4, keysPart{"d"})
