@@ -180,6 +180,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [scale](scale.md): what broke on 24 and 64 machines, and why we stopped there.
 - [size](size.md): 36, 144 and 400 stores, why commits are slow there with idle cores, and why the tail is as long as it is.
 - [the-join](the-join.md): how capture turns the log of decisions into a checkpoint, what that costs, and what it gains.
+- [bridging-oracles](bridging-oracles.md): how capture goes on with the log across a change of oracle, with no wait for the slowest store.
 - [reading-two-nodes](reading-two-nodes.md): how a reader takes each change from the first of two capture nodes, and when the second is worth its traffic.
 - [simulation](simulation.md): the real cores under a seeded network, clock and disk.
 - [chains-of-moves](chains-of-moves.md): random moves, power cuts and old disks, and which rules they notice the loss of.

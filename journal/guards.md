@@ -17,7 +17,7 @@ and a store treats the gap as a guard. While the log is off, the gap reaches the
 So stores always follow the rules for guards, from their start and at any cluster version. They keep no flag, report nothing and ask for nothing while the log is off.
 Cluster version 4 already says that all stores are of this release. The oracle also stops logging after 5 s without a logged transaction, so a cluster with only TiKV's clients pays nothing even with the log on.
 
-The price is that no log may ever be continued across a gap. A deposed oracle may have named one that is on no disk. So each change of oracle makes capture blind for a second.
+The price is that no log may ever be continued across a gap. A deposed oracle may have named one that is on no disk. So each change of oracle made capture blind for a second, until [an oracle came to log the start of each gap](bridging-oracles.md).
 
 | Option | Why not |
 |---|---|
@@ -48,6 +48,10 @@ The frontier is thus the same with and without guards, whatever becomes of the o
 
 I chose eight by reasoning and did not tune it. The floors of the design's trial put the p99 lag among 400 stalling stores at 350, 700 and 1,070 ms with 1, 4 and 20 guarded ranges, against 2,275 ms at the frontier.
 So little of the gain is left once one store alone has eight.
+
+Later the count was changed, since a range that needs a guard all the time makes no prewrite wait. Such a range now counts for a sixteenth of one that is new in that second.
+So forty ranges with steady two-phase traffic keep their own guards, and the join waits for their one store, where eight used to hand the whole cluster to the frontier. A store on which eight *new* ranges a second take a lock still does that.
+This has a unit test and no measurement.
 
 ## What guards cost
 

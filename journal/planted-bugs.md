@@ -5,7 +5,7 @@ A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 291 was caught:** those of [a sink's workers](#a-sinks-workers), those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 294 was caught:** those of [a sink's workers](#a-sinks-workers), those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
 - The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
@@ -344,6 +344,9 @@ Those faults then replaced the oracle so often that the gaps hid the guards' bug
 | `epoch-stamps-older-start` | An epoch stamps no logged transaction that began before it (`EpochStampsOwnStarts`) | 8 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
 | `question-before-start` | An oracle answers only of a start that it has reached (`QuestionAwaitsStart`) | 11 (a verdict is false) | `TestATransactionThatHasBeenAskedAboutIsNeverStamped` |
 | `unlogged-stamp-in-batch` | A vote that is not logged is dropped while batches are complete (`UnloggedVoteNeedsGap`) | 16 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
+| `gap-named-before-logged` | An oracle names a gap only once its log's stop is durable (`GapAwaitsItsRecord`) | not in 150 | `TestAGapIsNamedOnlyOnceEverySuccessorWillFindIt` |
+| `bridge-spans-stop` | A bridge spans no batch that is not complete (`GapIsNeverBridged`) | not in 150 | `TestAGapIsNamedOnlyOnceEverySuccessorWillFindIt` |
+| `bridge-omits-batches` | A bridge has every batch that capture has missed | not in 150 | `TestABridgeSpansOnlyWhatWasComplete` |
 | `mixed-votes-stamped` | A transaction whose parts differ in being logged is dropped (`MixedVotesAreDropped`) | 100 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
 | `sealed-part-skips-log` | A logged part that is sealed asks the log (`SealedPartAsksLog`) | 1 (a stamp is false) | `TestASealedLoggedPartWaitsForTheLogAndThenNeedsNoOtherAnchor` |
 | `unwilling-ignores-willing` | A part does not roll back while another is willing (`UnwillingAwaitsWilling`) | not in 150 | `TestAnUnwillingPartDoesNotRollBackWhileAnotherIsWilling` |

@@ -141,6 +141,14 @@ For 82% to 96% of the time the join was waiting for the log's next batch. So the
 
 The share of the memory for parts stayed full, because a frame is kept whole for one dropped part. That cost nothing that could be seen.
 
+### A saturated store's parts
+
+A part was handed to its streams before its vote, but nothing made the vote wait until those goroutines had run. Now a vote waits while any stream has yet to send its part, unless that stream is inside a send, where it may be waiting for capture.
+On twelve stores that lost their time in slices of 3 ms, on an overloaded machine, two runs each had 278 and 243 late parts before, and 187 and 181 after, of about 86,000 stamps on four capture nodes. The join waited for parts for 0.64 and 0.49 s before, and 0.47 and 0.30 s after.
+Lag and commit latency did not differ. So it removes about a third. The rest is presumably the writer goroutine of gRPC, and capture's own delay in reading. To wait for a stream that is inside a send would let one slow capture node delay every commit.
+
+`shed_total` now counts a part only when a stamp asks for one that was given up, so frames that are kept for a dropped part no longer show in it.
+
 ### Has it earned the default?
 
 Not yet. It wins clearly among stalling stores, gains nothing on quiet ones, and the figures with a frozen rack are open. On 400 stores it has been right, but not yet fast.
