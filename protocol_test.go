@@ -37,6 +37,18 @@ var gated = map[string]string{
 	"Feed.SaveSinkRecords":          "capture/serve/sink_records.go",
 	"Control.ReportToGroup":         "capture/serve/groups.go",
 	"HorizonRecord.crews":           "control/groups.go",
+	"Claim.keys":                    "capture/serve/horizon.go",
+	"Claim.some_keys":               "capture/serve/horizon.go",
+	"GetHorizonRequest.with_spared": "capture/serve/horizon.go",
+	"Hold.keys":                     "capture/serve/horizon.go", // The spared spans all follow from this.
+	"HorizonRecord.spared":          "capture/serve/horizon.go",
+	"Notice.spared":                 "capture/serve/horizon.go",
+	"GetHorizonResponse.spared":     "capture/serve/horizon.go",
+	"StoreRecord.spared":            "capture/serve/horizon.go",
+	"SnapshotHeader.spared":         "capture/serve/horizon.go",
+	"SurveyResponse.spared":         "capture/serve/horizon.go",
+	"ArchiveCarried.spared":         "capture/serve/horizon.go",
+	"ArchiveStandby.spared":         "capture/serve/horizon.go",
 	"Hold.group":                    "control/groups.go",
 	"Control.SinkReceipts":          "capture/serve/sink_records.go",
 	"Feed.SinkReceipts":             "capture/serve/sink_records.go",
@@ -87,6 +99,9 @@ var early = map[string]string{
 	"CaptureInfo.zone":         "see JoinRequest.zone",
 	"SinkReport.discards":      "a restored ledger is accepted with other discards than it had",
 	"SinksRecord.deleted":      "a restored ledger whose name was deleted is accepted without its discards",
+
+	"StoreRecord.history_horizon":    "a store that has a horizon from its leader, and has yet to hear of version 4, collects spared keys",
+	"SnapshotHeader.history_horizon": "see StoreRecord.history_horizon",
 
 	"StreamFrame.unguarded":        "see TimestampsResponse.gap_end",
 	"Watermark.unguarded":          "see TimestampsResponse.gap_end",

@@ -116,6 +116,20 @@ or an assertion in the product or in a simulated client.
 | `previous-of-another-change` | A previous value that the log lacks is not taken from the next change | not simulated | `TestAValueIsRightOrMissingThroughGapsFailuresAndRestarts` | not simulated |
 | `force-past-resolved` | Even force cannot take the horizon past the resolved timestamp | 6 (snapshot-isolation) | `TestBoundsAreInclusive` | 35 (snapshot-isolation) |
 | `hold-ignored` | The horizon stays at or below each consumer's hold | not in 100 | `TestTheHorizonIsTheLeastOfRetentionHoldsAndResolved` | not in 2000 |
+| `hold-of-all-keys` | A hold keeps only its own keys' history | not simulated | `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` | not simulated |
+| `hold-below-some-keys` | A hold is placed only where all of its keys have their history | not simulated | `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` | not simulated |
+| `gc-passes-spared` | Without force, an operator's horizon passes no hold, even below the other keys' horizon | not simulated | `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` | not simulated |
+| `force-spares` | Force raises the horizon of spared keys too | not simulated | `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` | not simulated |
+| `ack-forgets-keys` | An acknowledgement leaves a hold its keys | not simulated | `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` | not simulated |
+| `held-keys-shrink` | A sink's keys only grow | not simulated | `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` | not simulated |
+| `spared-horizon-falls` | No key's horizon falls | not simulated | `TestTheHorizonIsTheLeastOfRetentionHoldsAndResolved` | not simulated |
+| `load-narrows-hold` | The load of one table does not say that a sink has no other | not simulated | `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` | not simulated |
+| `other-name-lacks-table` | A table that is added is held under a sink's other names too | not simulated | `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` | not simulated |
+| `inherited-above-own-keys` | After a lossy promotion a hold lies below the horizon of each of its keys | not simulated | `TestAPromotionPassesOnEachHoldWithItsKeys` | not simulated |
+| `snapshot-without-history` | A snapshot says how far its sender may have collected each key | not simulated | `TestNoStoreCollectsSparedKeysOrClaimsHistoryThatItLacks` | not simulated |
+| `sweeps-spared-keys` | A range is swept only as far as the lowest horizon of its keys | not simulated | `TestNoStoreCollectsSparedKeysOrClaimsHistoryThatItLacks` | not simulated |
+| `spared-forgotten-in-restart` | A store's record has the spared keys, and the horizon that goes with them | not simulated | `TestNoStoreCollectsSparedKeysOrClaimsHistoryThatItLacks` | not simulated |
+| `history-falls` | A notice that comes late lowers no key's horizon | not simulated | `TestNoStoreCollectsSparedKeysOrClaimsHistoryThatItLacks` | not simulated |
 | `oracle-unconfirmed` | The oracle confirms its epoch after a request has arrived | not simulated | `TestAnOracleThatReachesNoPeerAnswersNothingThoughItsMarkHasRoom` | not simulated |
 | `oracle-forgets-mark` | A new oracle starts above its predecessor's mark | not simulated | `TestTimestampsSurviveWrongClocks` | not simulated |
 | `pebble-hears-failure` | A failed write stops the store before Pebble can panic over it | not in 100 | `TestAFailureOfAnyWriteIsFatalAndLosesNothingSynced` | not in 20 |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/rangefeed/rangefeed/internal/archive"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -51,11 +52,10 @@ func checkCarried(demotion *pb.ArchiveOrigin, own *pb.SurveyResponse) error {
 	if demotion.Carried == nil {
 		return errors.New("an earlier release has recorded the demotion, without the transactions' ids and the sinks' records: start the demoted cluster with the new binary, and run `rangefeed demote` on it again")
 	}
-	horizon := max(own.Horizon, own.Restore.GetParent().GetTs())
 	for _, h := range demotion.Consumers {
-		if demotion.Carried.Horizon <= h.HeldFrom() && h.HeldFrom() < horizon {
+		if horizon := historyOfStandby(own).Highest(h.Keys.Spans()...); isHeld(h, demotion.Carried) && timestamp.TS(h.HeldFrom()) < horizon {
 			return needsUndo{
-				fmt.Sprintf("this standby has the history only from %s, and consumer %q had not come so far", archive.Moment(timestamp.TS(horizon)), h.Name),
+				fmt.Sprintf("this standby has the history only from %s, and consumer %q had not come so far", archive.Moment(horizon), h.Name),
 				"let the consumer catch up or delete it, and demote again",
 			}
 		}
@@ -64,6 +64,24 @@ func checkCarried(demotion *pb.ArchiveOrigin, own *pb.SurveyResponse) error {
 		return needsUndo{fmt.Sprintf("consumer %q is amid a snapshot that may be from before this standby's backup", name), "let the consumer finish or delete it, and demote again"}
 	}
 	return nil
+}
+
+// A history is a message that gives a cluster's horizons.
+type history interface {
+	GetHorizon() uint64
+	GetSpared() *pb.Spared
+}
+
+// horizonFor returns the timestamp from which a cluster has the history of a consumer's keys.
+func horizonFor(h *pb.Hold, of history) timestamp.TS {
+	return horizons.Of(of.GetHorizon(), of.GetSpared()).Highest(h.Keys.Spans()...)
+}
+
+func isHeld(h *pb.Hold, by history) bool { return horizonFor(h, by) <= timestamp.TS(h.HeldFrom()) }
+
+// historyOfStandby returns its horizons, none of which is below its backup.
+func historyOfStandby(own *pb.SurveyResponse) horizons.Map {
+	return horizons.Of(own.Horizon, own.Spared).Max(horizons.Flat(timestamp.TS(own.Restore.GetParent().GetTs())))
 }
 
 // loadFromBefore names a consumer or a sink that is amid a rolling snapshot which a cluster from that backup could not complete, or returns "".
@@ -81,7 +99,7 @@ func loadFromBefore(backup uint64, origin *pb.ArchiveOrigin) string {
 				began = 1 // A sink of an earlier release does not say since when.
 			}
 		}
-		if began != 0 && began < backup && origin.Carried.GetHorizon() <= h.HeldFrom() {
+		if began != 0 && began < backup && isHeld(h, origin.Carried) {
 			return h.Name
 		}
 	}

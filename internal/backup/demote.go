@@ -115,9 +115,9 @@ func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse)
 		return fmt.Errorf("has reached only %s: see that `rangefeed sink backup` and `rangefeed standby` are running", archive.Moment(reached))
 	}
 	for _, h := range consumersOf(now.Origin) {
-		if now.Horizon <= h.HeldFrom() && h.HeldFrom() < note.Horizon {
+		if isHeld(h, now) && !isHeld(h, note) {
 			return fmt.Errorf("has the history only from %s, and consumer %q has not come so far: let that catch up, or remove it with `rangefeed consumer delete`",
-				archive.Moment(timestamp.TS(note.Horizon)), h.Name)
+				archive.Moment(horizonFor(h, note)), h.Name)
 		}
 	}
 	if name := loadFromBefore(note.Backup, now.Origin); name != "" {

@@ -250,8 +250,9 @@ func (s *standby) leaveNote(ctx context.Context, now *pb.SurveyResponse) error {
 	if r.Standby.Ids != nil {
 		proven = min(proven, r.Standby.Ids.Searched)
 	}
+	horizon, spared := historyOfStandby(now).Encode()
 	return s.from.NoteStandby(ctx, &pb.ArchiveStandby{
-		Cluster: r.Cluster, Backup: r.Parent.Ts, Reached: r.Standby.Reached.GetTs(), Proven: proven, Horizon: max(now.Horizon, r.Parent.Ts),
+		Cluster: r.Cluster, Backup: r.Parent.Ts, Reached: r.Standby.Reached.GetTs(), Proven: proven, Horizon: max(horizon, r.Parent.Ts), Spared: spared,
 		Answered: s.answered,
 	}, timestamp.TS(now.Origin.Ts))
 }

@@ -257,6 +257,6 @@ func (s *server) describeLineage() adminapi.Lineage {
 	lineage := s.oracle.Lineage()
 	return adminapi.Lineage{
 		ParentID: lineage.Parent().GetClusterId(),
-		Losses:   httpapi.LossesOf(lineage.Unaccepted(s.localHorizon(), timestamp.Max, nil)),
+		Losses:   httpapi.LossesOf(lineage.Unaccepted(s.lowestHorizon(), timestamp.Max, nil)),
 	}
 }

@@ -144,7 +144,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(offset, is[s.oracle.Active()]*s.clockOffset(mark).Seconds())
 		age := func(ts timestamp.TS) float64 { return now.Sub(ts.Time()).Seconds() }
 		gauge(resolved, max(0, age(max(census.Resolved, founded))))
-		gauge(horizon, timestamp.TS(record.Horizon).Time().Sub(time.Unix(0, 0)).Seconds())
+		gauge(horizon, s.lowestHorizon().Time().Sub(time.Unix(0, 0)).Seconds())
 		own := s.describeRole(timestamp.At(now))
 		if gauge(role, 1, own.Role); own.Standby != nil {
 			gauge(trails, own.Standby.LagSeconds)

@@ -21,6 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/control/rebuild"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -206,9 +207,9 @@ func (s *server) rebuild(ctx context.Context, plan *rebuild.Plan) error {
 		return httpapi.Conflict("a recovery from other stores was interrupted: start control again with empty directories")
 	}
 	err := s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
-		r.Horizon = max(r.Horizon, uint64(plan.Horizon))
-		_, _, err := horizon.Ack(r, recoveryHold, timestamp.TS(max(r.Horizon, plan.Timelines[0].Began)))
-		return err
+		_, spared := plan.History.Encode()
+		horizon.RaiseEach(r, horizons.Of(uint64(plan.Horizon), spared))
+		return horizon.HoldAll(r, recoveryHold, timestamp.TS(plan.Timelines[0].Began))
 	})
 	if err != nil {
 		return err

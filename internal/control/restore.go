@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -129,7 +130,12 @@ func (s backupService) FinishRestore(ctx context.Context, req *pb.FinishRestoreR
 	if err != nil || !r.Unfinished() {
 		return r, unavailable(err)
 	}
-	inherit := func(h *pb.HorizonRecord) error { horizon.Inherit(h, r.Parent, r.Standby.GetLossless()); return nil }
+	inherit := func(h *pb.HorizonRecord) error {
+		if horizon.Inherit(h, r.Parent, r.Standby.GetLossless()); s.node.Version.Active() < version.Fourth {
+			horizon.ForgetKeys(h)
+		}
+		return nil
+	}
 	if !s.oracle.Lineage().DescendsFrom(r.Parent.Cluster) {
 		if s.timeline() != req.Timeline {
 			return r, nil

@@ -10,7 +10,9 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -82,25 +84,28 @@ func (s backupService) changeDemotion(ctx context.Context, cluster uint64, b ora
 
 // horizonLimit returns how far the cluster's role lets the horizon go. A demoted cluster's consumers can come no further than
 // its end. A standby must be able to load and count all that it has yet to prove. Unless forced, it also keeps
-// what its parent would, as far as it knows that one's consumers.
-func (s *server) horizonLimit(force bool) timestamp.TS {
+// what its parent would, as far as it knows that one's consumers, whose holds it returns too.
+func (s *server) horizonLimit(force bool) (limit timestamp.TS, parents []horizons.Hold) {
 	r := s.restore.Local()
 	if !r.Unfinished() || r.Standby == nil {
-		return s.oracle.Lineage().Final()
+		return s.oracle.Lineage().Final(), nil
 	}
 	proven, policy := timestamp.TS(max(r.Standby.Proven.GetTs(), r.Parent.Ts)), s.policy()
 	if force {
-		return proven
+		return proven, nil
 	}
-	limit := proven.Add(-policy.Retention)
 	for _, h := range r.Parent.Consumers {
-		limit = min(limit, max(timestamp.TS(h.HeldFrom()), proven.Add(-policy.MaxHold)))
+		hold := horizons.Hold{From: max(timestamp.TS(h.HeldFrom()), proven.Add(-policy.MaxHold))}
+		if s.node.Version.Active() >= version.Fourth {
+			hold.Keys = h.Keys.Set()
+		}
+		parents = append(parents, hold)
 	}
-	return limit
+	return proven.Add(-policy.Retention), parents
 }
 
 func (s *server) checkRoleAllowsHorizon(to timestamp.TS, force bool) error {
-	if limit := s.horizonLimit(force); to > max(limit, s.localHorizon()) {
+	if limit := horizons.Sparing(s.horizonLimit(force)).Bottom(); to > max(limit, s.lowestHorizon()) {
 		return fmt.Errorf("horizon %s is past %s, from which a standby or a demoted cluster keeps its history", to, limit)
 	}
 	return nil

@@ -38,7 +38,7 @@ func (s *server) declareLossOf(ctx context.Context, other timeline.Chain) error 
 	covers := func(loss *pb.Loss) bool {
 		return loss.Cause == cause || !timeline.OfSomeRanges(loss) && loss.From <= uint64(from) && loss.Until >= uint64(other.Mark())
 	}
-	if timelines.Follows(other) || s.promotionAnswersFor(other) || other.Mark() <= s.localHorizon() || slices.ContainsFunc(s.oracle.Lineage().GetLosses(), covers) {
+	if timelines.Follows(other) || s.promotionAnswersFor(other) || other.Mark() <= s.lowestHorizon() || slices.ContainsFunc(s.oracle.Lineage().GetLosses(), covers) {
 		return nil
 	}
 	if err := s.reachPresent(ctx); err != nil {

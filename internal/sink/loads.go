@@ -83,6 +83,9 @@ func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit c
 			return p, Fatal(refusal)
 		}
 	}
+	if err == nil {
+		err = ld.checkAddedTables(ctx, p, next)
+	}
 	// The next connection is not told of resend, so what the destination has excused for it must be stored, even if it adds no load.
 	edits := !next.Equal(p.Schema) || next.Fingerprint != p.Fingerprint
 	if err == nil && (edits || !maps.Equal(next.Since, p.Since) || len(next.Loads) > len(p.Loads) || len(resend) > 0) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 )
 
@@ -48,8 +49,8 @@ func TestACollectionTakesLittleRoomBeforeItGivesSomeBack(t *testing.T) {
 	stores[0].disk.free.Store(free)
 	for deadline := time.Now().Add(3 * time.Minute); s.stats.Load().GarbageBytes < (versions-2)*keys*keyBytes; time.Sleep(5 * time.Millisecond) {
 		s.do(func() {
-			s.host.RaiseHorizon(horizon)
-			s.host.Spare(horizon)
+			s.host.RaiseHorizon(horizons.Flat(horizon))
+			s.host.Spare(horizons.Flat(horizon))
 		})
 		if peak = max(peak, logBytes()); time.Now().After(deadline) {
 			t.Fatalf("only %d bytes have been collected", s.stats.Load().GarbageBytes)

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -17,8 +18,8 @@ import (
 type View struct {
 	// ClusterID is 0, and the rest empty, until control has been heard.
 	ClusterID uint64
-	// Horizon is durably published, but may be behind; Link.Horizon is not.
-	Horizon timestamp.TS
+	// Horizons are durably published, but may be behind; Link.Horizons are not.
+	Horizons horizons.Map
 	// Stores holds the stores that are not gone, by id. Dial only those that are Reachable.
 	Stores map[uint64]*pb.StoreInfo
 	// Gone are the stores that never return.
@@ -112,10 +113,10 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 	if n.DecisionLog.GetRevision() > next.DecisionLog.GetRevision() && timeline.Chain(n.Timelines).Current() == timelines.Current() {
 		next.DecisionLog, news = n.DecisionLog, true
 	}
-	next.Horizon = max(old.Horizon, timestamp.TS(n.Horizon))
+	next.Horizons = old.Horizons.Max(horizons.Of(n.Horizon, n.Spared))
 	next.FirstRange = cmp.Or(old.FirstRange, n.FirstRange)
 	next.Secret = cmp.Or(timeline.Secret(n.Secret), old.Secret)
-	changed := news || next.ClusterID != old.ClusterID || next.Horizon != old.Horizon || next.FirstRange != old.FirstRange || next.Secret != old.Secret
+	changed := news || next.ClusterID != old.ClusterID || !next.Horizons.Equal(old.Horizons) || next.FirstRange != old.FirstRange || next.Secret != old.Secret
 
 	if n.Gone.Count() > old.Gone.Count() {
 		next.Gone = n.Gone

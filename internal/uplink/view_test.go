@@ -26,7 +26,7 @@ func FuzzNoNoticeSetsTheViewBack(f *testing.F) {
 		l := &Link{controls: []*control{{}, {}}, view: &View{}, changed: make(chan struct{}), captures: map[*control][]*pb.CaptureInfo{}}
 		l.absorb(l.controls[0], proto.CloneOf(known))
 		l.absorb(l.controls[1], &notice)
-		if v, _ := l.View(); v.Horizon < 9 || v.Stores[1].GetVersion() < 5 && !v.Gone.Has(1) || !proto.Equal(v.FirstRange, known.FirstRange) || len(v.Captures) == 0 {
+		if v, _ := l.View(); v.Horizons.Top() < 9 || v.Stores[1].GetVersion() < 5 && !v.Gone.Has(1) || !proto.Equal(v.FirstRange, known.FirstRange) || len(v.Captures) == 0 {
 			t.Fatalf("the view became %+v", v)
 		}
 	})

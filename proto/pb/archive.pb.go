@@ -479,6 +479,7 @@ type ArchiveCarried struct {
 	Horizon uint64      `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// As in SinksRecord.
 	Deleted       []*SinkReport `protobuf:"bytes,5,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	Spared        *Spared       `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +538,13 @@ func (x *ArchiveCarried) GetHorizon() uint64 {
 func (x *ArchiveCarried) GetDeleted() []*SinkReport {
 	if x != nil {
 		return x.Deleted
+	}
+	return nil
+}
+
+func (x *ArchiveCarried) GetSpared() *Spared {
+	if x != nil {
+		return x.Spared
 	}
 	return nil
 }
@@ -960,7 +968,7 @@ var File_archive_proto protoreflect.FileDescriptor
 const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"\rarchive.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\n" +
-	"feed.proto\x1a\rimports.proto\x1a\rlineage.proto\x1a\fquorum.proto\x1a\n" +
+	"feed.proto\x1a\x0ehorizons.proto\x1a\rimports.proto\x1a\rlineage.proto\x1a\fquorum.proto\x1a\n" +
 	"sink.proto\"(\n" +
 	"\fArchiveOwner\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\"%\n" +
@@ -992,12 +1000,13 @@ const file_archive_proto_rawDesc = "" +
 	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\x123\n" +
 	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\x126\n" +
 	"\aimports\x18\x15 \x01(\v2\x1c.rangefeed.v1.ArchiveImportsR\aimports\x12C\n" +
-	"\fsink_records\x18\x16 \x01(\v2 .rangefeed.v1.CarriedSinkRecordsR\vsinkRecords\"\xb9\x01\n" +
+	"\fsink_records\x18\x16 \x01(\v2 .rangefeed.v1.CarriedSinkRecordsR\vsinkRecords\"\xe8\x01\n" +
 	"\x0eArchiveCarried\x12-\n" +
 	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12*\n" +
 	"\x03ids\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x122\n" +
-	"\adeleted\x18\x05 \x03(\v2\x18.rangefeed.v1.SinkReportR\adeleted\"i\n" +
+	"\adeleted\x18\x05 \x03(\v2\x18.rangefeed.v1.SinkReportR\adeleted\x12-\n" +
+	"\x06spared\x18\xb7\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06spared\"i\n" +
 	"\n" +
 	"ArchiveIDs\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
@@ -1069,7 +1078,8 @@ var file_archive_proto_goTypes = []any{
 	(*CarriedSinkRecords)(nil), // 18: rangefeed.v1.CarriedSinkRecords
 	(*SinkEntry)(nil),          // 19: rangefeed.v1.SinkEntry
 	(*SinkReport)(nil),         // 20: rangefeed.v1.SinkReport
-	(*TimelineStart)(nil),      // 21: rangefeed.v1.TimelineStart
+	(*Spared)(nil),             // 21: rangefeed.v1.Spared
+	(*TimelineStart)(nil),      // 22: rangefeed.v1.TimelineStart
 }
 var file_archive_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.ArchiveRows.file:type_name -> rangefeed.v1.ArchiveRef
@@ -1085,25 +1095,26 @@ var file_archive_proto_depIdxs = []int32{
 	19, // 10: rangefeed.v1.ArchiveCarried.sinks:type_name -> rangefeed.v1.SinkEntry
 	8,  // 11: rangefeed.v1.ArchiveCarried.ids:type_name -> rangefeed.v1.ArchiveIDs
 	20, // 12: rangefeed.v1.ArchiveCarried.deleted:type_name -> rangefeed.v1.SinkReport
-	9,  // 13: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
-	2,  // 14: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 15: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
-	6,  // 16: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	2,  // 17: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 18: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
-	8,  // 19: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
-	12, // 20: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
-	8,  // 21: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
-	21, // 22: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
-	16, // 23: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
-	18, // 24: rangefeed.v1.ArchiveSegment.sink_records:type_name -> rangefeed.v1.CarriedSinkRecords
-	2,  // 25: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
-	3,  // 26: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 13: rangefeed.v1.ArchiveCarried.spared:type_name -> rangefeed.v1.Spared
+	9,  // 14: rangefeed.v1.ArchiveIDs.files:type_name -> rangefeed.v1.ArchiveIDFile
+	2,  // 15: rangefeed.v1.ArchiveIDFile.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 16: rangefeed.v1.ArchiveIDFile.sum:type_name -> rangefeed.v1.ArchiveSum
+	6,  // 17: rangefeed.v1.ArchiveManifest.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	2,  // 18: rangefeed.v1.ArchiveManifest.pages:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 19: rangefeed.v1.ArchiveManifest.sum:type_name -> rangefeed.v1.ArchiveSum
+	8,  // 20: rangefeed.v1.ArchiveManifest.ids:type_name -> rangefeed.v1.ArchiveIDs
+	12, // 21: rangefeed.v1.ArchiveSegment.changes:type_name -> rangefeed.v1.ArchiveChanges
+	8,  // 22: rangefeed.v1.ArchiveSegment.ids:type_name -> rangefeed.v1.ArchiveIDs
+	22, // 23: rangefeed.v1.ArchiveSegment.timelines:type_name -> rangefeed.v1.TimelineStart
+	16, // 24: rangefeed.v1.ArchiveSegment.lengths:type_name -> rangefeed.v1.SinkLengths
+	18, // 25: rangefeed.v1.ArchiveSegment.sink_records:type_name -> rangefeed.v1.CarriedSinkRecords
+	2,  // 26: rangefeed.v1.ArchiveChanges.file:type_name -> rangefeed.v1.ArchiveRef
+	3,  // 27: rangefeed.v1.ArchiveChanges.sum:type_name -> rangefeed.v1.ArchiveSum
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1113,6 +1124,7 @@ func file_archive_proto_init() {
 	}
 	file_control_proto_init()
 	file_feed_proto_init()
+	file_horizons_proto_init()
 	file_imports_proto_init()
 	file_lineage_proto_init()
 	file_quorum_proto_init()

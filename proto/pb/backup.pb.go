@@ -937,7 +937,8 @@ type SurveyResponse struct {
 	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Horizon uint64   `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The cluster has version 3 or later, so every node can pass on, and take over, an ArchiveCarried.
-	Carries       bool `protobuf:"varint,20,opt,name=carries,proto3" json:"carries,omitempty"`
+	Carries       bool    `protobuf:"varint,20,opt,name=carries,proto3" json:"carries,omitempty"`
+	Spared        *Spared `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1013,13 @@ func (x *SurveyResponse) GetCarries() bool {
 		return x.Carries
 	}
 	return false
+}
+
+func (x *SurveyResponse) GetSpared() *Spared {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 type ProtectRequest struct {
@@ -1294,7 +1302,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\x1a\rstandby.proto\x1a\fstream.proto\"=\n" +
+	"\fbackup.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\x0ehorizons.proto\x1a\rlineage.proto\x1a\rstandby.proto\x1a\fstream.proto\"=\n" +
 	"\bLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1f\n" +
 	"\vs3_endpoint\x18\x02 \x01(\tR\n" +
@@ -1358,14 +1366,15 @@ const file_backup_proto_rawDesc = "" +
 	"\bdemotion\x18\x02 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\"B\n" +
 	"\rSurveyRequest\x12\x18\n" +
 	"\acarried\x18\x01 \x01(\bR\acarried\x12\x17\n" +
-	"\apass_on\x18\x02 \x01(\bR\x06passOn\"\xde\x02\n" +
+	"\apass_on\x18\x02 \x01(\bR\x06passOn\"\x8d\x03\n" +
 	"\x0eSurveyResponse\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12@\n" +
 	"\x06stores\x18\x02 \x03(\v2(.rangefeed.v1.SurveyResponse.StoresEntryR\x06stores\x125\n" +
 	"\arestore\x18\x03 \x01(\v2\x1b.rangefeed.v1.RestoreRecordR\arestore\x12/\n" +
 	"\alineage\x18\x04 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x12\x18\n" +
 	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x18\n" +
-	"\acarries\x18\x14 \x01(\bR\acarries\x1a9\n" +
+	"\acarries\x18\x14 \x01(\bR\acarries\x12-\n" +
+	"\x06spared\x18\xb7\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06spared\x1a9\n" +
 	"\vStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +
@@ -1448,7 +1457,8 @@ var file_backup_proto_goTypes = []any{
 	(*Demotion)(nil),              // 24: rangefeed.v1.Demotion
 	(*ArchiveOrigin)(nil),         // 25: rangefeed.v1.ArchiveOrigin
 	(*Lineage)(nil),               // 26: rangefeed.v1.Lineage
-	(*StandbyRecord)(nil),         // 27: rangefeed.v1.StandbyRecord
+	(*Spared)(nil),                // 27: rangefeed.v1.Spared
+	(*StandbyRecord)(nil),         // 28: rangefeed.v1.StandbyRecord
 }
 var file_backup_proto_depIdxs = []int32{
 	20, // 0: rangefeed.v1.ExportRequest.target:type_name -> rangefeed.v1.StreamTarget
@@ -1471,46 +1481,47 @@ var file_backup_proto_depIdxs = []int32{
 	19, // 17: rangefeed.v1.SurveyResponse.stores:type_name -> rangefeed.v1.SurveyResponse.StoresEntry
 	17, // 18: rangefeed.v1.SurveyResponse.restore:type_name -> rangefeed.v1.RestoreRecord
 	26, // 19: rangefeed.v1.SurveyResponse.lineage:type_name -> rangefeed.v1.Lineage
-	25, // 20: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
-	27, // 21: rangefeed.v1.RestoreRecord.standby:type_name -> rangefeed.v1.StandbyRecord
-	23, // 22: rangefeed.v1.FinishRestoreRequest.lost_ids:type_name -> rangefeed.v1.Period
-	1,  // 23: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
-	2,  // 24: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
-	5,  // 25: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
-	7,  // 26: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
-	1,  // 27: rangefeed.v1.Bulk.ExportIDs:input_type -> rangefeed.v1.ExportRequest
-	2,  // 28: rangefeed.v1.Bulk.LoadIDs:input_type -> rangefeed.v1.LoadRequest
-	2,  // 29: rangefeed.v1.Bulk.Unload:input_type -> rangefeed.v1.LoadRequest
-	13, // 30: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
-	15, // 31: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
-	17, // 32: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
-	17, // 33: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
-	18, // 34: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
-	17, // 35: rangefeed.v1.Backups.UpdateStandby:input_type -> rangefeed.v1.RestoreRecord
-	12, // 36: rangefeed.v1.Backups.Demote:input_type -> rangefeed.v1.DemoteRequest
-	12, // 37: rangefeed.v1.Backups.UndoDemotion:input_type -> rangefeed.v1.DemoteRequest
-	9,  // 38: rangefeed.v1.Backups.GiveUpIDs:input_type -> rangefeed.v1.GiveUpIDsRequest
-	21, // 39: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 40: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
-	6,  // 41: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
-	8,  // 42: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
-	21, // 43: rangefeed.v1.Bulk.ExportIDs:output_type -> rangefeed.v1.ArchiveRows
-	3,  // 44: rangefeed.v1.Bulk.LoadIDs:output_type -> rangefeed.v1.LoadResponse
-	3,  // 45: rangefeed.v1.Bulk.Unload:output_type -> rangefeed.v1.LoadResponse
-	14, // 46: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
-	16, // 47: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
-	17, // 48: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
-	17, // 49: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
-	17, // 50: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
-	11, // 51: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
-	24, // 52: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
-	24, // 53: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
-	10, // 54: rangefeed.v1.Backups.GiveUpIDs:output_type -> rangefeed.v1.GiveUpIDsResponse
-	39, // [39:55] is the sub-list for method output_type
-	23, // [23:39] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	27, // 20: rangefeed.v1.SurveyResponse.spared:type_name -> rangefeed.v1.Spared
+	25, // 21: rangefeed.v1.RestoreRecord.parent:type_name -> rangefeed.v1.ArchiveOrigin
+	28, // 22: rangefeed.v1.RestoreRecord.standby:type_name -> rangefeed.v1.StandbyRecord
+	23, // 23: rangefeed.v1.FinishRestoreRequest.lost_ids:type_name -> rangefeed.v1.Period
+	1,  // 24: rangefeed.v1.Bulk.Export:input_type -> rangefeed.v1.ExportRequest
+	2,  // 25: rangefeed.v1.Bulk.Load:input_type -> rangefeed.v1.LoadRequest
+	5,  // 26: rangefeed.v1.Bulk.LoadRows:input_type -> rangefeed.v1.LoadRowsRequest
+	7,  // 27: rangefeed.v1.Bulk.Count:input_type -> rangefeed.v1.CountRequest
+	1,  // 28: rangefeed.v1.Bulk.ExportIDs:input_type -> rangefeed.v1.ExportRequest
+	2,  // 29: rangefeed.v1.Bulk.LoadIDs:input_type -> rangefeed.v1.LoadRequest
+	2,  // 30: rangefeed.v1.Bulk.Unload:input_type -> rangefeed.v1.LoadRequest
+	13, // 31: rangefeed.v1.Backups.Survey:input_type -> rangefeed.v1.SurveyRequest
+	15, // 32: rangefeed.v1.Backups.Protect:input_type -> rangefeed.v1.ProtectRequest
+	17, // 33: rangefeed.v1.Backups.BeginRestore:input_type -> rangefeed.v1.RestoreRecord
+	17, // 34: rangefeed.v1.Backups.NoteRestore:input_type -> rangefeed.v1.RestoreRecord
+	18, // 35: rangefeed.v1.Backups.FinishRestore:input_type -> rangefeed.v1.FinishRestoreRequest
+	17, // 36: rangefeed.v1.Backups.UpdateStandby:input_type -> rangefeed.v1.RestoreRecord
+	12, // 37: rangefeed.v1.Backups.Demote:input_type -> rangefeed.v1.DemoteRequest
+	12, // 38: rangefeed.v1.Backups.UndoDemotion:input_type -> rangefeed.v1.DemoteRequest
+	9,  // 39: rangefeed.v1.Backups.GiveUpIDs:input_type -> rangefeed.v1.GiveUpIDsRequest
+	21, // 40: rangefeed.v1.Bulk.Export:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 41: rangefeed.v1.Bulk.Load:output_type -> rangefeed.v1.LoadResponse
+	6,  // 42: rangefeed.v1.Bulk.LoadRows:output_type -> rangefeed.v1.LoadRowsResponse
+	8,  // 43: rangefeed.v1.Bulk.Count:output_type -> rangefeed.v1.CountResponse
+	21, // 44: rangefeed.v1.Bulk.ExportIDs:output_type -> rangefeed.v1.ArchiveRows
+	3,  // 45: rangefeed.v1.Bulk.LoadIDs:output_type -> rangefeed.v1.LoadResponse
+	3,  // 46: rangefeed.v1.Bulk.Unload:output_type -> rangefeed.v1.LoadResponse
+	14, // 47: rangefeed.v1.Backups.Survey:output_type -> rangefeed.v1.SurveyResponse
+	16, // 48: rangefeed.v1.Backups.Protect:output_type -> rangefeed.v1.ProtectResponse
+	17, // 49: rangefeed.v1.Backups.BeginRestore:output_type -> rangefeed.v1.RestoreRecord
+	17, // 50: rangefeed.v1.Backups.NoteRestore:output_type -> rangefeed.v1.RestoreRecord
+	17, // 51: rangefeed.v1.Backups.FinishRestore:output_type -> rangefeed.v1.RestoreRecord
+	11, // 52: rangefeed.v1.Backups.UpdateStandby:output_type -> rangefeed.v1.UpdateStandbyResponse
+	24, // 53: rangefeed.v1.Backups.Demote:output_type -> rangefeed.v1.Demotion
+	24, // 54: rangefeed.v1.Backups.UndoDemotion:output_type -> rangefeed.v1.Demotion
+	10, // 55: rangefeed.v1.Backups.GiveUpIDs:output_type -> rangefeed.v1.GiveUpIDsResponse
+	40, // [40:56] is the sub-list for method output_type
+	24, // [24:40] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1519,6 +1530,7 @@ func file_backup_proto_init() {
 		return
 	}
 	file_archive_proto_init()
+	file_horizons_proto_init()
 	file_lineage_proto_init()
 	file_standby_proto_init()
 	file_stream_proto_init()

@@ -355,7 +355,9 @@ type ReportToGroupRequest struct {
 	Begin    *uint64 `protobuf:"varint,3,opt,name=begin,proto3,oneof" json:"begin,omitempty"`
 	Snapshot bool    `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// As in AckHoldRequest. It matters only to a first report that would make the group.
-	Deletions     uint64 `protobuf:"varint,5,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	Deletions uint64 `protobuf:"varint,5,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	// What the group reads. Only a worker that joins gives them.
+	Keys          *HeldKeys `protobuf:"bytes,183,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *ReportToGroupRequest) GetDeletions() uint64 {
 		return x.Deletions
 	}
 	return 0
+}
+
+func (x *ReportToGroupRequest) GetKeys() *HeldKeys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 type ReportToGroupResponse struct {
@@ -766,7 +775,7 @@ var File_group_proto protoreflect.FileDescriptor
 
 const file_group_proto_rawDesc = "" +
 	"\n" +
-	"\vgroup.proto\x12\frangefeed.v1\"=\n" +
+	"\vgroup.proto\x12\frangefeed.v1\x1a\x0ehorizons.proto\"=\n" +
 	"\aKeyPart\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\rR\x05parts\x12\x1c\n" +
 	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xc5\x02\n" +
@@ -796,13 +805,14 @@ const file_group_proto_rawDesc = "" +
 	"\bkey_part\x18\x02 \x01(\v2\x15.rangefeed.v1.KeyPartR\akeyPart\x1a0\n" +
 	"\x04Slot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
-	"\x04done\x18\x02 \x01(\x04R\x04done\"\xbe\x01\n" +
+	"\x04done\x18\x02 \x01(\x04R\x04done\"\xeb\x01\n" +
 	"\x14ReportToGroupRequest\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.rangefeed.v1.GroupReportR\x06report\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x19\n" +
 	"\x05begin\x18\x03 \x01(\x04H\x00R\x05begin\x88\x01\x01\x12\x1a\n" +
 	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\x12\x1c\n" +
-	"\tdeletions\x18\x05 \x01(\x04R\tdeletionsB\b\n" +
+	"\tdeletions\x18\x05 \x01(\x04R\tdeletions\x12+\n" +
+	"\x04keys\x18\xb7\x01 \x01(\v2\x16.rangefeed.v1.HeldKeysR\x04keysB\b\n" +
 	"\x06_begin\"\xc1\x01\n" +
 	"\x15ReportToGroupResponse\x12=\n" +
 	"\n" +
@@ -851,21 +861,23 @@ var file_group_proto_goTypes = []any{
 	(*Crew)(nil),                  // 7: rangefeed.v1.Crew
 	(*FeedSlots_Slot)(nil),        // 8: rangefeed.v1.FeedSlots.Slot
 	(*GroupRecord_Worker)(nil),    // 9: rangefeed.v1.GroupRecord.Worker
+	(*HeldKeys)(nil),              // 10: rangefeed.v1.HeldKeys
 }
 var file_group_proto_depIdxs = []int32{
-	0, // 0: rangefeed.v1.GroupReport.key_part:type_name -> rangefeed.v1.KeyPart
-	3, // 1: rangefeed.v1.GroupAssignment.slots:type_name -> rangefeed.v1.FeedSlots
-	8, // 2: rangefeed.v1.FeedSlots.slots:type_name -> rangefeed.v1.FeedSlots.Slot
-	0, // 3: rangefeed.v1.FeedSlots.key_part:type_name -> rangefeed.v1.KeyPart
-	1, // 4: rangefeed.v1.ReportToGroupRequest.report:type_name -> rangefeed.v1.GroupReport
-	2, // 5: rangefeed.v1.ReportToGroupResponse.assignment:type_name -> rangefeed.v1.GroupAssignment
-	9, // 6: rangefeed.v1.GroupRecord.workers:type_name -> rangefeed.v1.GroupRecord.Worker
-	6, // 7: rangefeed.v1.Crew.group:type_name -> rangefeed.v1.GroupRecord
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: rangefeed.v1.GroupReport.key_part:type_name -> rangefeed.v1.KeyPart
+	3,  // 1: rangefeed.v1.GroupAssignment.slots:type_name -> rangefeed.v1.FeedSlots
+	8,  // 2: rangefeed.v1.FeedSlots.slots:type_name -> rangefeed.v1.FeedSlots.Slot
+	0,  // 3: rangefeed.v1.FeedSlots.key_part:type_name -> rangefeed.v1.KeyPart
+	1,  // 4: rangefeed.v1.ReportToGroupRequest.report:type_name -> rangefeed.v1.GroupReport
+	10, // 5: rangefeed.v1.ReportToGroupRequest.keys:type_name -> rangefeed.v1.HeldKeys
+	2,  // 6: rangefeed.v1.ReportToGroupResponse.assignment:type_name -> rangefeed.v1.GroupAssignment
+	9,  // 7: rangefeed.v1.GroupRecord.workers:type_name -> rangefeed.v1.GroupRecord.Worker
+	6,  // 8: rangefeed.v1.Crew.group:type_name -> rangefeed.v1.GroupRecord
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_group_proto_init() }
@@ -873,6 +885,7 @@ func file_group_proto_init() {
 	if File_group_proto != nil {
 		return
 	}
+	file_horizons_proto_init()
 	file_group_proto_msgTypes[1].OneofWrappers = []any{}
 	file_group_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

@@ -264,10 +264,13 @@ type SnapshotHeader struct {
 	// The sender may have collected garbage up to here.
 	Horizon uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// After a restart, it may hold the versions of later entries, up to this one.
-	ReplayTo      uint64              `protobuf:"varint,7,opt,name=replay_to,json=replayTo,proto3" json:"replay_to,omitempty"`
-	Need          SnapshotHeader_Need `protobuf:"varint,8,opt,name=need,proto3,enum=rangefeed.v1.SnapshotHeader_Need" json:"need,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplayTo uint64              `protobuf:"varint,7,opt,name=replay_to,json=replayTo,proto3" json:"replay_to,omitempty"`
+	Need     SnapshotHeader_Need `protobuf:"varint,8,opt,name=need,proto3,enum=rangefeed.v1.SnapshotHeader_Need" json:"need,omitempty"`
+	// How far versions may have been collected, unless that is horizon for all keys.
+	HistoryHorizon *uint64 `protobuf:"varint,183,opt,name=history_horizon,json=historyHorizon,proto3,oneof" json:"history_horizon,omitempty"`
+	Spared         *Spared `protobuf:"bytes,184,opt,name=spared,proto3" json:"spared,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -354,6 +357,20 @@ func (x *SnapshotHeader) GetNeed() SnapshotHeader_Need {
 		return x.Need
 	}
 	return SnapshotHeader_NEED_UNSPECIFIED
+}
+
+func (x *SnapshotHeader) GetHistoryHorizon() uint64 {
+	if x != nil && x.HistoryHorizon != nil {
+		return *x.HistoryHorizon
+	}
+	return 0
+}
+
+func (x *SnapshotHeader) GetSpared() *Spared {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 type SnapshotChunk struct {
@@ -863,9 +880,12 @@ type StoreRecord struct {
 	Horizon uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Peers   []*PeerProcess         `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The last incarnation in which all of its replicas had caught up.
-	WholeSince    uint64 `protobuf:"varint,3,opt,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WholeSince uint64 `protobuf:"varint,3,opt,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
+	// How far versions may have been collected, unless that is horizon for all keys.
+	HistoryHorizon *uint64 `protobuf:"varint,183,opt,name=history_horizon,json=historyHorizon,proto3,oneof" json:"history_horizon,omitempty"`
+	Spared         *Spared `protobuf:"bytes,184,opt,name=spared,proto3" json:"spared,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -917,6 +937,20 @@ func (x *StoreRecord) GetWholeSince() uint64 {
 		return x.WholeSince
 	}
 	return 0
+}
+
+func (x *StoreRecord) GetHistoryHorizon() uint64 {
+	if x != nil && x.HistoryHorizon != nil {
+		return *x.HistoryHorizon
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetSpared() *Spared {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 // StoreIdentity is written each time that a store joins.
@@ -1269,7 +1303,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\frangefeed.v1\x1a\x0fplacement.proto\x1a\vrange.proto\"\n" +
+	"\rreplica.proto\x12\frangefeed.v1\x1a\x0ehorizons.proto\x1a\x0fplacement.proto\x1a\vrange.proto\"\n" +
 	"\n" +
 	"\bPeerDone\"~\n" +
 	"\vPeerProcess\x12\x14\n" +
@@ -1277,7 +1311,7 @@ const file_replica_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x03 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vwhole_since\x18\x04 \x01(\x04R\n" +
-	"wholeSince\"\xed\x02\n" +
+	"wholeSince\"\xdf\x03\n" +
 	"\x0eSnapshotHeader\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.rangefeed.v1.PeerProcessR\x06sender\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1286,12 +1320,15 @@ const file_replica_proto_rawDesc = "" +
 	"\x05image\x18\x05 \x01(\v2\x18.rangefeed.v1.RangeImageR\x05image\x12\x18\n" +
 	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\x12\x1b\n" +
 	"\treplay_to\x18\a \x01(\x04R\breplayTo\x125\n" +
-	"\x04need\x18\b \x01(\x0e2!.rangefeed.v1.SnapshotHeader.NeedR\x04need\"R\n" +
+	"\x04need\x18\b \x01(\x0e2!.rangefeed.v1.SnapshotHeader.NeedR\x04need\x12-\n" +
+	"\x0fhistory_horizon\x18\xb7\x01 \x01(\x04H\x00R\x0ehistoryHorizon\x88\x01\x01\x12-\n" +
+	"\x06spared\x18\xb8\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06spared\"R\n" +
 	"\x04Need\x12\x14\n" +
 	"\x10NEED_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rNEED_OPTIONAL\x10\x01\x12\x10\n" +
 	"\fNEED_OFFERED\x10\x02\x12\x0f\n" +
-	"\vNEED_QUORUM\x10\x03\"o\n" +
+	"\vNEED_QUORUM\x10\x03B\x12\n" +
+	"\x10_history_horizon\"o\n" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
@@ -1354,12 +1391,15 @@ const file_replica_proto_rawDesc = "" +
 	"\x05image\x18\x05 \x01(\v2\x18.rangefeed.v1.RangeImageR\x05image\x12\x19\n" +
 	"\blog_from\x18\x06 \x01(\x04R\alogFrom\x12 \n" +
 	"\fcaught_up_in\x18\a \x01(\x04R\n" +
-	"caughtUpIn\"y\n" +
+	"caughtUpIn\"\xeb\x01\n" +
 	"\vStoreRecord\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12/\n" +
 	"\x05peers\x18\x02 \x03(\v2\x19.rangefeed.v1.PeerProcessR\x05peers\x12\x1f\n" +
 	"\vwhole_since\x18\x03 \x01(\x04R\n" +
-	"wholeSince\"\x83\x01\n" +
+	"wholeSince\x12-\n" +
+	"\x0fhistory_horizon\x18\xb7\x01 \x01(\x04H\x00R\x0ehistoryHorizon\x88\x01\x01\x12-\n" +
+	"\x06spared\x18\xb8\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06sparedB\x12\n" +
+	"\x10_history_horizon\"\x83\x01\n" +
 	"\rStoreIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
@@ -1418,35 +1458,38 @@ var file_replica_proto_goTypes = []any{
 	(*RangeCommand)(nil),        // 14: rangefeed.v1.RangeCommand
 	(*PushRequest_Push)(nil),    // 15: rangefeed.v1.PushRequest.Push
 	(*PushResponse_Status)(nil), // 16: rangefeed.v1.PushResponse.Status
-	(*Range)(nil),               // 17: rangefeed.v1.Range
-	(*Split)(nil),               // 18: rangefeed.v1.Split
+	(*Spared)(nil),              // 17: rangefeed.v1.Spared
+	(*Range)(nil),               // 18: rangefeed.v1.Range
+	(*Split)(nil),               // 19: rangefeed.v1.Split
 }
 var file_replica_proto_depIdxs = []int32{
 	3,  // 0: rangefeed.v1.SnapshotHeader.sender:type_name -> rangefeed.v1.PeerProcess
 	8,  // 1: rangefeed.v1.SnapshotHeader.image:type_name -> rangefeed.v1.RangeImage
 	0,  // 2: rangefeed.v1.SnapshotHeader.need:type_name -> rangefeed.v1.SnapshotHeader.Need
-	4,  // 3: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
-	15, // 4: rangefeed.v1.PushRequest.pushes:type_name -> rangefeed.v1.PushRequest.Push
-	16, // 5: rangefeed.v1.PushResponse.statuses:type_name -> rangefeed.v1.PushResponse.Status
-	17, // 6: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
-	10, // 7: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
-	9,  // 8: rangefeed.v1.RangeImage.splits:type_name -> rangefeed.v1.EntryID
-	17, // 9: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
-	8,  // 10: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
-	3,  // 11: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
-	1,  // 12: rangefeed.v1.RangeCommand.kind:type_name -> rangefeed.v1.RangeCommand.Kind
-	17, // 13: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
-	18, // 14: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
-	17, // 15: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
-	5,  // 16: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
-	6,  // 17: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
-	2,  // 18: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
-	7,  // 19: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 3: rangefeed.v1.SnapshotHeader.spared:type_name -> rangefeed.v1.Spared
+	4,  // 4: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
+	15, // 5: rangefeed.v1.PushRequest.pushes:type_name -> rangefeed.v1.PushRequest.Push
+	16, // 6: rangefeed.v1.PushResponse.statuses:type_name -> rangefeed.v1.PushResponse.Status
+	18, // 7: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
+	10, // 8: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
+	9,  // 9: rangefeed.v1.RangeImage.splits:type_name -> rangefeed.v1.EntryID
+	18, // 10: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
+	8,  // 11: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
+	3,  // 12: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
+	17, // 13: rangefeed.v1.StoreRecord.spared:type_name -> rangefeed.v1.Spared
+	1,  // 14: rangefeed.v1.RangeCommand.kind:type_name -> rangefeed.v1.RangeCommand.Kind
+	18, // 15: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
+	19, // 16: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
+	18, // 17: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
+	5,  // 18: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
+	6,  // 19: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
+	2,  // 20: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
+	7,  // 21: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
+	20, // [20:22] is the sub-list for method output_type
+	18, // [18:20] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1454,8 +1497,11 @@ func file_replica_proto_init() {
 	if File_replica_proto != nil {
 		return
 	}
+	file_horizons_proto_init()
 	file_placement_proto_init()
 	file_range_proto_init()
+	file_replica_proto_msgTypes[2].OneofWrappers = []any{}
+	file_replica_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -417,7 +417,8 @@ type ArchiveStandby struct {
 	// It has seen this many steps of the handover, and its promotion had not begun after that.
 	Answered uint64 `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`
 	// Its cluster is known to be below version 3. A promotion checks that again.
-	Outdated      bool `protobuf:"varint,7,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Outdated      bool    `protobuf:"varint,7,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Spared        *Spared `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +502,13 @@ func (x *ArchiveStandby) GetOutdated() bool {
 	return false
 }
 
+func (x *ArchiveStandby) GetSpared() *Spared {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
 // ArchiveHandover is one step in passing the right to write from a location's cluster to a standby.
 type ArchiveHandover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -566,7 +574,7 @@ var File_standby_proto protoreflect.FileDescriptor
 
 const file_standby_proto_rawDesc = "" +
 	"\n" +
-	"\rstandby.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\rlineage.proto\"\xb6\x03\n" +
+	"\rstandby.proto\x12\frangefeed.v1\x1a\rarchive.proto\x1a\x0ehorizons.proto\x1a\rlineage.proto\"\xb6\x03\n" +
 	"\rStandbyRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1f\n" +
@@ -592,7 +600,7 @@ const file_standby_proto_rawDesc = "" +
 	"\vLogTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x04R\x05until\"\xc6\x01\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\"\xf5\x01\n" +
 	"\x0eArchiveStandby\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x18\n" +
@@ -600,7 +608,8 @@ const file_standby_proto_rawDesc = "" +
 	"\x06proven\x18\x04 \x01(\x04R\x06proven\x12\x18\n" +
 	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x1a\n" +
 	"\banswered\x18\x06 \x01(\x04R\banswered\x12\x1a\n" +
-	"\boutdated\x18\a \x01(\bR\boutdated\"\xfc\x01\n" +
+	"\boutdated\x18\a \x01(\bR\boutdated\x12-\n" +
+	"\x06spared\x18\xb7\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06spared\"\xfc\x01\n" +
 	"\x0fArchiveHandover\x126\n" +
 	"\x04step\x18\x01 \x01(\x0e2\".rangefeed.v1.ArchiveHandover.StepR\x04step\x123\n" +
 	"\x06origin\x18\x02 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12\x18\n" +
@@ -637,22 +646,24 @@ var file_standby_proto_goTypes = []any{
 	(*ArchiveHandover)(nil),   // 6: rangefeed.v1.ArchiveHandover
 	(*Period)(nil),            // 7: rangefeed.v1.Period
 	(*ArchiveSum)(nil),        // 8: rangefeed.v1.ArchiveSum
-	(*ArchiveOrigin)(nil),     // 9: rangefeed.v1.ArchiveOrigin
+	(*Spared)(nil),            // 9: rangefeed.v1.Spared
+	(*ArchiveOrigin)(nil),     // 10: rangefeed.v1.ArchiveOrigin
 }
 var file_standby_proto_depIdxs = []int32{
-	3, // 0: rangefeed.v1.StandbyRecord.reached:type_name -> rangefeed.v1.LogPoint
-	3, // 1: rangefeed.v1.StandbyRecord.proven:type_name -> rangefeed.v1.LogPoint
-	4, // 2: rangefeed.v1.StandbyRecord.timelines:type_name -> rangefeed.v1.LogTimeline
-	2, // 3: rangefeed.v1.StandbyRecord.ids:type_name -> rangefeed.v1.LoadedIDs
-	7, // 4: rangefeed.v1.LoadedIDs.lost:type_name -> rangefeed.v1.Period
-	8, // 5: rangefeed.v1.LogPoint.sum:type_name -> rangefeed.v1.ArchiveSum
-	0, // 6: rangefeed.v1.ArchiveHandover.step:type_name -> rangefeed.v1.ArchiveHandover.Step
-	9, // 7: rangefeed.v1.ArchiveHandover.origin:type_name -> rangefeed.v1.ArchiveOrigin
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: rangefeed.v1.StandbyRecord.reached:type_name -> rangefeed.v1.LogPoint
+	3,  // 1: rangefeed.v1.StandbyRecord.proven:type_name -> rangefeed.v1.LogPoint
+	4,  // 2: rangefeed.v1.StandbyRecord.timelines:type_name -> rangefeed.v1.LogTimeline
+	2,  // 3: rangefeed.v1.StandbyRecord.ids:type_name -> rangefeed.v1.LoadedIDs
+	7,  // 4: rangefeed.v1.LoadedIDs.lost:type_name -> rangefeed.v1.Period
+	8,  // 5: rangefeed.v1.LogPoint.sum:type_name -> rangefeed.v1.ArchiveSum
+	9,  // 6: rangefeed.v1.ArchiveStandby.spared:type_name -> rangefeed.v1.Spared
+	0,  // 7: rangefeed.v1.ArchiveHandover.step:type_name -> rangefeed.v1.ArchiveHandover.Step
+	10, // 8: rangefeed.v1.ArchiveHandover.origin:type_name -> rangefeed.v1.ArchiveOrigin
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_standby_proto_init() }
@@ -661,6 +672,7 @@ func file_standby_proto_init() {
 		return
 	}
 	file_archive_proto_init()
+	file_horizons_proto_init()
 	file_lineage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -100,16 +100,17 @@ func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, 
 	}
 	return isNew, f.retry(ctx, func() error {
 		status, err := admin.Status(ctx) // It comes last, since the horizon may have risen during the reads.
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case firstImported <= status.Horizon:
+		}
+		switch horizon := max(status.Horizon, status.UnheldHorizon); {
+		case firstImported <= horizon:
 			return fmt.Errorf("nothing was written, since the import of %s covered the key %q, and the cluster's history no longer shows whether that has been deleted since: %w",
 				firstImported.Time().Format(client.TimeLayout), doubtful, ErrUndecided)
-		case firstWritten <= status.Horizon:
+		case firstWritten <= horizon:
 			return fmt.Errorf("nothing was written, since keys of this file were written as early as %s, and the cluster's history no longer shows whether %q has been deleted since: %w",
 				firstWritten.Time().Format(client.TimeLayout), missing, ErrUndecided)
-		case imported.KnownUntil(record) < status.Horizon:
+		case imported.KnownUntil(record) < horizon:
 			return fmt.Errorf("nothing was written, since the cluster was created by an earlier release, restored or rebuilt, and so cannot tell whether this file was imported before and %q has been deleted since; "+
 				"if no row of an unrecorded import has been deleted, give --trust-record once, and new files need no flag from then on; otherwise %w", missing, ErrUndecided)
 		}

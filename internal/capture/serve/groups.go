@@ -45,6 +45,7 @@ func (s *Server) reportToGroup(ctx context.Context, report *pb.GroupReport, keys
 			return httpapi.Conflict("the cluster has consumer groups once `rangefeed upgrade finalize` has been run")
 		}
 		if report.Epoch == 0 && !report.Leave && report.CrewSize == 0 {
+			req.Keys = pb.HoldKeys(keys)
 			if req.Begin, err = s.beginningOf(ctx, report.Group, begin); err != nil {
 				return err
 			}

@@ -222,6 +222,10 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	if err := r.chooseBeginning(hold, mayBeLost); err != nil {
 		return err
 	}
+	horizon, err := s.horizonFor(ctx, r, hold, horizon)
+	if err != nil {
+		return err
+	}
 	givenFrom := r.hasFrom || hold == nil && r.ifNew.from != nil
 	switch {
 	case givenFrom:
@@ -230,7 +234,6 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	default:
 		// Also for a consumer that fell behind the horizon, and has come back
 		// for the snapshot that its refusal told it to take.
-		var err error
 		if now, err = s.cfg.Control.Checked(ctx, now); err != nil {
 			return err
 		}
@@ -280,7 +283,7 @@ func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, h
 	}
 	claim := &pb.Claim{Owner: r.owner(), Resumes: !r.hasFrom, PartialThrough: uint64(r.snapshotMark(hold, now))}
 	var err error
-	if !recorded || hold.PartialThrough < claim.PartialThrough {
+	if s.claimKeys(r, hold, claim) || !recorded || hold.PartialThrough < claim.PartialThrough {
 		hold, err = s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, claim, r.deletions)
 	}
 	if r.snapshot {

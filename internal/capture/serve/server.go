@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -26,6 +27,7 @@ type Control interface {
 	Timestamp(context.Context) (timestamp.TS, error)
 	Checked(context.Context, timestamp.TS) (timestamp.TS, error)
 	Horizon(context.Context) (timestamp.TS, error)
+	Horizons(context.Context) (horizons.Map, error)
 	AckBy(ctx context.Context, name string, ts, loaded timestamp.TS, by *pb.SinkRun, deletions *uint64) (*pb.Hold, error)
 	StartConsumer(ctx context.Context, name string, ts timestamp.TS, claim *pb.Claim, deletions *uint64) (*pb.Hold, error)
 	Consumer(ctx context.Context, name string) (*pb.Hold, error)

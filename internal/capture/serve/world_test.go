@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -126,6 +127,11 @@ func (w *world) Checked(_ context.Context, ts timestamp.TS) (timestamp.TS, error
 
 func (w *world) Horizon(ctx context.Context) (timestamp.TS, error) {
 	return control(ctx, w, func() (timestamp.TS, error) { return w.horizon, nil })
+}
+
+func (w *world) Horizons(ctx context.Context) (horizons.Map, error) {
+	horizon, err := w.Horizon(ctx)
+	return horizons.Flat(horizon), err
 }
 
 func (w *world) holdLocked(name string) (*pb.Hold, error) {

@@ -15,7 +15,7 @@ func TestARecoverySnapshotIsHeldThoughAnEarlierOneHasLapsed(t *testing.T) {
 	p := Policy{Retention: time.Hour, MaxHold: 24 * time.Hour}
 	r := &pb.HorizonRecord{Horizon: uint64(hour(1)), Holds: []*pb.Hold{{Name: "search", Ts: uint64(hour(0))}}}
 	for _, start := range []int{2, 25} {
-		if _, ok, err := Start(r, "search", hour(start), 7); !ok || err != nil {
+		if _, ok, err := Start(r, "search", hour(start), &pb.Claim{Owner: 7}); !ok || err != nil {
 			t.Fatal(ok, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -32,13 +33,14 @@ func Inherit(r *pb.HorizonRecord, parent *pb.ArchiveOrigin, lossless bool) {
 	if r.Inherited {
 		return
 	}
-	r.Horizon, r.Inherited = max(r.Horizon, parent.Ts), true
+	r.Inherited = true
+	RaiseEach(r, horizons.Flat(timestamp.TS(parent.Ts)))
 	r.Holds = slices.DeleteFunc(r.Holds, func(h *pb.Hold) bool { return !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) })
 	for _, h := range parent.Consumers {
 		if i, found := search(r, h.Name); !found && len(r.Holds) < MaxHolds && h.Expires >= parent.Ts && !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) {
-			hold := &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Place: h.Place, PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan}
-			if !lossless || h.Ts < r.Horizon {
-				hold.Ts, hold.Restarted, hold.Provisional = min(h.Ts, r.Horizon-1), max(h.HeldFrom(), r.Horizon), false
+			hold := &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Place: h.Place, PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan, Keys: h.Keys}
+			if whole := wholeFrom(r, h.Keys); !lossless || h.Ts < whole {
+				hold.Ts, hold.Restarted, hold.Provisional = min(h.Ts, goneBelow(r, h.Keys)-1), max(h.HeldFrom(), whole), false
 			}
 			r.Holds = slices.Insert(r.Holds, i, hold)
 		}

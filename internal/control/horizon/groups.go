@@ -88,18 +88,22 @@ func admitWorker(r *pb.HorizonRecord, req *pb.ReportToGroupRequest) (*pb.Hold, e
 	if err := h.Admit(req.Owner); err != nil {
 		return nil, err
 	}
-	// A worker that is under way may have read on beyond a horizon that was forced.
-	if at := *cmp.Or(tsOf(h), req.Begin); at < r.Horizon && req.Report.Epoch == 0 {
-		return nil, &timestamp.TooOldError{TS: timestamp.TS(at), Horizon: timestamp.TS(r.Horizon)}
+	keys := h.GetKeys()
+	if req.Report.Epoch == 0 { // A worker that is under way may have read on beyond a horizon that was forced.
+		keys = keysAfter(r, h, cmp.Or(req.Keys, keys), true)
+		if at, whole := *cmp.Or(tsOf(h), req.Begin), wholeFrom(r, keys); at < whole {
+			return nil, &timestamp.TooOldError{TS: timestamp.TS(at), Horizon: timestamp.TS(whole)}
+		}
 	}
 	if h.GetGroup() != nil {
+		h.Keys = keys
 		return h, nil
 	}
 	if err := roomForGroup(r, name); err != nil {
 		return nil, err
 	}
 	if h == nil {
-		h = &pb.Hold{Name: name, Ts: req.GetBegin()}
+		h = &pb.Hold{Name: name, Ts: req.GetBegin(), Keys: keys}
 		if req.Snapshot {
 			h.PartialThrough = h.Ts
 		}
@@ -107,7 +111,7 @@ func admitWorker(r *pb.HorizonRecord, req *pb.ReportToGroupRequest) (*pb.Hold, e
 			return nil, fmt.Errorf("%w: %w", ErrGroupLimit, err)
 		}
 	}
-	h.Owner, h.Provisional, h.Group = req.Owner, false, &pb.GroupRecord{Done: make([]uint64, pb.GroupSlots)}
+	h.Owner, h.Keys, h.Provisional, h.Group = req.Owner, keys, false, &pb.GroupRecord{Done: make([]uint64, pb.GroupSlots)}
 	return h, nil
 }
 

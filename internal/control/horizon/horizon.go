@@ -2,10 +2,10 @@
 //
 // # Invariants
 //
-//   - The horizon never falls, and never passes the resolved timestamp.
-//   - Unless forced, it never passes now minus the retention, or a hold that has
+//   - Each key's horizon never falls, and never passes the resolved timestamp.
+//   - Unless forced, it never passes now minus the retention, or a hold of that key that has
 //     not lapsed. Leaps of the timestamps count towards neither.
-//   - No hold is placed below the horizon.
+//   - No consumer's hold is placed below the horizon of any of its keys.
 //
 // The functions change a record in place and do no I/O. Each may be run again on
 // its own result, and changes nothing if it returns an error.
@@ -19,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -55,6 +56,8 @@ type Policy struct {
 // A Moment is the cluster's progress. Resolved may be stale, but never ahead.
 type Moment struct {
 	Founded, Resolved, Now timestamp.TS
+	// Others are the holds of a standby's parent.
+	Others []horizons.Hold
 }
 
 // Expires returns when a hold at ts lapses.
@@ -65,7 +68,7 @@ func (p Policy) Expires(ts timestamp.TS) timestamp.TS {
 // lapses returns when a hold stops counting.
 func (p Policy) lapses(r *pb.HorizonRecord, h *pb.Hold) timestamp.TS {
 	at := p.Expires(timestamp.TS(h.HeldFrom()))
-	if h.Passed != 0 && h.HeldFrom() < r.Horizon {
+	if h.Passed != 0 && h.HeldFrom() < goneBelow(r, h.Keys) {
 		return min(at, p.Leaps.after(timestamp.TS(h.Passed), Grace))
 	}
 	return at
@@ -87,9 +90,9 @@ func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool { return p.low
 // LeapsMatterFrom returns the timestamp below which no leap bears on the age of history, or of a hold that has not lapsed.
 func (p Policy) LeapsMatterFrom(r *pb.HorizonRecord, now timestamp.TS) timestamp.TS {
 	if h := p.lowestHold(r, now); h != nil {
-		return timestamp.TS(min(r.Horizon, h.HeldFrom()))
+		return min(Of(r).Bottom(), timestamp.TS(h.HeldFrom()))
 	}
-	return timestamp.TS(r.Horizon)
+	return Of(r).Bottom()
 }
 
 // Advance raises the horizon as far as the policy allows. It stays at 0 while all
@@ -97,20 +100,29 @@ func (p Policy) LeapsMatterFrom(r *pb.HorizonRecord, now timestamp.TS) timestamp
 func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
 	for _, h := range r.Holds {
 		// The earliest start may have been abandoned, and must not take a later one's history with it.
-		if h.RestartedLast > h.Restarted && h.RestartedLast >= r.Horizon && (h.Restarted < r.Horizon || p.Expires(timestamp.TS(h.Restarted)) < m.Now) {
+		if h.RestartedLast <= h.Restarted {
+			continue
+		}
+		if whole := wholeFrom(r, h.Keys); h.RestartedLast >= whole && (h.Restarted < whole || p.Expires(timestamp.TS(h.Restarted)) < m.Now) {
 			h.Restarted = h.RestartedLast
 		}
 	}
 	target := min(p.Leaps.before(m.Now, p.Retention), m.Resolved)
-	if h := p.lowestHold(r, m.Now); h != nil {
-		target = min(target, timestamp.TS(h.HeldFrom()))
+	holds := slices.Clone(m.Others)
+	for _, h := range r.Holds {
+		if from := timestamp.TS(h.HeldFrom()); from < target && p.lapses(r, h) >= m.Now {
+			holds = append(holds, horizons.Hold{Keys: h.Keys.Set(), From: from})
+		}
 	}
-	if target >= m.Founded {
-		r.Horizon = max(r.Horizon, uint64(target))
-	}
+	RaiseEach(r, horizons.Sparing(target, holds).Apply(func(to timestamp.TS) timestamp.TS {
+		if to < m.Founded {
+			return 0
+		}
+		return to
+	}))
 	// A hold that has lapsed and been passed is over for good, even if MaxHold is raised.
 	for _, h := range r.Holds {
-		if h.HeldFrom() < r.Horizon && p.lapses(r, h) < m.Now && (h.Passed == 0 || p.Leaps.after(timestamp.TS(h.Passed), Grace) > m.Now) {
+		if p.lapses(r, h) < m.Now && h.HeldFrom() < goneBelow(r, h.Keys) && (h.Passed == 0 || p.Leaps.after(timestamp.TS(h.Passed), Grace) > m.Now) {
 			h.Passed = uint64(p.Leaps.before(m.Now, Grace))
 		}
 	}
@@ -118,7 +130,7 @@ func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
 
 // Permit returns why the retention or a hold forbids an operator's horizon.
 func (p Policy) Permit(r *pb.HorizonRecord, to, now timestamp.TS) error {
-	if uint64(to) <= r.Horizon {
+	if to <= Of(r).Bottom() {
 		return nil
 	}
 	if h := p.lowestHold(r, now); h != nil && uint64(to) > h.HeldFrom() {
@@ -130,18 +142,18 @@ func (p Policy) Permit(r *pb.HorizonRecord, to, now timestamp.TS) error {
 	return nil
 }
 
-// Raise sets the horizon to at least to. The caller has checked Permit on the
+// Raise sets every key's horizon to at least to. The caller has checked Permit on the
 // same record, or is forcing.
 func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
 	if uint64(to) > r.Horizon && to > resolved {
 		return fmt.Errorf("horizon %s is past the resolved timestamp %s, which even force cannot override", to, resolved)
 	}
 	for _, h := range r.Holds {
-		if uint64(to) > max(r.Horizon, h.HeldFrom()) && (h.HeldFrom() >= r.Horizon || h.Passed == 0) {
+		if gone := goneBelow(r, h.Keys); uint64(to) > max(gone, h.HeldFrom()) && (h.HeldFrom() >= gone || h.Passed == 0) {
 			h.Passed = uint64(resolved)
 		}
 	}
-	r.Horizon = max(r.Horizon, uint64(to))
+	RaiseEach(r, horizons.Flat(to))
 	return nil
 }
 
@@ -151,6 +163,10 @@ func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
 // The first acknowledgement may lie below a provisional hold. Otherwise a look at
 // the feed under a name would keep it from being given an earlier position.
 func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
+	return ack(r, name, ts, Find(r, name).GetKeys())
+}
+
+func ack(r *pb.HorizonRecord, name string, ts timestamp.TS, keys *pb.HeldKeys) (at timestamp.TS, ok bool, err error) {
 	old := Find(r, name)
 	partialThrough := old.GetPartialThrough()
 	if uint64(ts) > partialThrough {
@@ -159,13 +175,13 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 	if old != nil && !old.Provisional {
 		ts = max(ts, timestamp.TS(old.Ts))
 	}
-	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough, SnapshotBegan: old.GetSnapshotBegan()})
+	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough, SnapshotBegan: old.GetSnapshotBegan(), Keys: keys})
 }
 
 // SetBack lowers a hold, for a sink whose destination has gone back. It leaves alone one that would then keep no history.
 func (p Policy) SetBack(r *pb.HorizonRecord, name string, ts, now timestamp.TS) {
 	r.SetBacks++
-	if h := Find(r, name); h != nil && uint64(ts) < h.Ts && uint64(ts) >= r.Horizon && p.Expires(ts) >= now {
+	if h := Find(r, name); h != nil && uint64(ts) < h.Ts && uint64(ts) >= wholeFrom(r, h.Keys) && p.Expires(ts) >= now {
 		h.Ts, h.Restarted = uint64(ts), 0
 	}
 }
@@ -174,21 +190,25 @@ func (p Policy) SetBack(r *pb.HorizonRecord, name string, ts, now timestamp.TS) 
 // Until the name is acknowledged it has a provisional hold at the earliest such
 // point, so a reader that restarts before its first acknowledgement misses nothing.
 //
-// The name becomes the owner's, unless that is 0, and is refused if it is another's.
+// The name becomes the claim's owner's, unless that is 0, and is refused if it is another's.
 // One that the horizon has passed stays there, so that a reader which has not finished
 // its new snapshot is still refused. But history is held for it, from the earliest such
 // start that can still be served, and from the latest once that has lapsed.
-func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at timestamp.TS, ok bool, err error) {
+func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, claim *pb.Claim) (at timestamp.TS, ok bool, err error) {
 	h := Find(r, name)
-	owner = cmp.Or(owner, h.GetOwner())
+	owner, keys := cmp.Or(claim.GetOwner(), h.GetOwner()), h.GetKeys()
 	if err := h.Admit(owner); err != nil {
 		return 0, false, err
 	}
-	if h == nil || h.Provisional && uint64(ts) < h.Ts {
-		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner, Place: h.GetPlace(), PartialThrough: h.GetPartialThrough(), SnapshotBegan: h.GetSnapshotBegan()})
+	if claim.GetOwner() != 0 {
+		keys = keysAfter(r, h, claim.Keys, !claim.SomeKeys)
 	}
-	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon {
-		if h.RestartedLast = max(h.RestartedLast, h.Restarted, uint64(ts)); h.Restarted < r.Horizon || uint64(ts) < h.Restarted {
+	if h == nil || h.Provisional && uint64(ts) < h.Ts {
+		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner, Place: h.GetPlace(), PartialThrough: h.GetPartialThrough(), SnapshotBegan: h.GetSnapshotBegan(), Keys: keys})
+	}
+	h.Owner, h.Keys = owner, keys
+	if whole := wholeFrom(r, keys); h.Ts < goneBelow(r, keys) && uint64(ts) >= whole {
+		if h.RestartedLast = max(h.RestartedLast, h.Restarted, uint64(ts)); h.Restarted < whole || uint64(ts) < h.Restarted {
 			h.Restarted = uint64(ts)
 		}
 	}
@@ -216,7 +236,7 @@ func NoteLoaded(r *pb.HorizonRecord, name string, ts timestamp.TS, mark uint64) 
 // LeaveBehind ends the grace of a hold that force has passed, because its consumer has come back with a position
 // that is below the horizon too. One below the hold is not where that consumer has read to, and shows nothing.
 func (p Policy) LeaveBehind(r *pb.HorizonRecord, name string, position, now timestamp.TS) {
-	if h := Find(r, name); h != nil && h.HeldFrom() <= uint64(position) && uint64(position) < r.Horizon && p.lapses(r, h) > now {
+	if h := Find(r, name); h != nil && h.HeldFrom() <= uint64(position) && uint64(position) < goneBelow(r, h.Keys) && p.lapses(r, h) > now {
 		h.Passed = uint64(p.Leaps.before(now, Grace))
 	}
 }
@@ -230,21 +250,29 @@ func Find(r *pb.HorizonRecord, name string) *pb.Hold {
 }
 
 func place(r *pb.HorizonRecord, h *pb.Hold) (at timestamp.TS, ok bool, err error) {
+	if h.Ts < wholeFrom(r, h.Keys) {
+		return 0, false, nil
+	}
+	if err := insert(r, h); err != nil {
+		return 0, false, err
+	}
+	return timestamp.TS(h.Ts), true, nil
+}
+
+func insert(r *pb.HorizonRecord, h *pb.Hold) error {
 	i, found := search(r, h.Name)
 	switch {
-	case h.Ts < r.Horizon:
-		return 0, false, nil
 	case found:
 		h.Group = r.Holds[i].Group
 		r.Holds[i] = h
 	case len(r.Holds) >= MaxHolds:
-		return 0, false, ErrTooManyHolds
+		return ErrTooManyHolds
 	case familySize(r, h.Name) >= maxFamilyHolds:
-		return 0, false, fmt.Errorf("%d consumers share the part of %q before its dot; delete one with `rangefeed consumer delete`", maxFamilyHolds, h.Name)
+		return fmt.Errorf("%d consumers share the part of %q before its dot; delete one with `rangefeed consumer delete`", maxFamilyHolds, h.Name)
 	default:
 		r.Holds = slices.Insert(r.Holds, i, h)
 	}
-	return timestamp.TS(h.Ts), true, nil
+	return nil
 }
 
 // Deletions returns a count that rises whenever the name is deleted. It rises with the name's
@@ -297,7 +325,7 @@ func (p Policy) List(r *pb.HorizonRecord, name string) []*pb.Hold {
 		if name == "" || h.Name == name {
 			holds = append(holds, &pb.Hold{
 				Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Restarted: h.Restarted,
-				Expires: uint64(p.lapses(r, h)), PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan,
+				Expires: uint64(p.lapses(r, h)), PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan, Keys: h.Keys,
 			})
 		}
 	}

@@ -71,7 +71,7 @@ func TestHoldsAreBounded(t *testing.T) {
 func TestAConsumerStaysAtItsEarliestStartUntilItsFirstAck(t *testing.T) {
 	r := &pb.HorizonRecord{Horizon: 10}
 	start := func(r *pb.HorizonRecord, name string, ts timestamp.TS) (timestamp.TS, bool, error) {
-		return Start(r, name, ts, pb.SinkOwner)
+		return Start(r, name, ts, &pb.Claim{Owner: pb.SinkOwner})
 	}
 	for i, step := range []struct {
 		move     func(*pb.HorizonRecord, string, timestamp.TS) (timestamp.TS, bool, error)

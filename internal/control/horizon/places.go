@@ -26,12 +26,12 @@ func (p Policy) Pass(r *pb.HorizonRecord, sink string, consumers []string, to ui
 	var lowest *pb.Hold
 	for _, consumer := range append([]string{sink, name}, consumers...) {
 		h := Find(r, consumer)
-		if h != nil && h.Ts >= r.Horizon && p.Expires(timestamp.TS(h.Ts)) >= now && (lowest == nil || h.Ts < lowest.Ts) {
+		if h != nil && h.Ts >= wholeFrom(r, own.Keys) && p.Expires(timestamp.TS(h.Ts)) >= now && (lowest == nil || h.Ts < lowest.Ts) {
 			lowest = h
 		}
 	}
 	if lowest != nil { // A cluster that has no room for it must not stop a restore.
-		_, _, _ = place(r, &pb.Hold{Name: name, Ts: lowest.Ts, Owner: pb.SinkOwner})
+		_, _, _ = place(r, &pb.Hold{Name: name, Ts: lowest.Ts, Owner: pb.SinkOwner, Keys: keysAfter(r, Find(r, name), own.Keys, true)})
 	}
 }
 
@@ -39,9 +39,9 @@ func (p Policy) Pass(r *pb.HorizonRecord, sink string, consumers []string, to ui
 func (p Policy) Keep(r *pb.HorizonRecord, sink string, at uint32, ts, now timestamp.TS) {
 	name := keptName(sink, at)
 	old := Find(r, name)
-	suffices := old != nil && old.Ts <= uint64(ts) && old.Ts >= r.Horizon && p.Expires(timestamp.TS(old.Ts)) >= now
+	suffices := old != nil && old.Ts <= uint64(ts) && old.Ts >= wholeFrom(r, old.Keys) && p.Expires(timestamp.TS(old.Ts)) >= now
 	if at != 0 && !suffices && p.Expires(ts) >= now && pb.CheckConsumerName(name) == nil && old.Admit(pb.SinkOwner) == nil {
-		_, _, _ = place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: pb.SinkOwner}) // The sink learns later if its history is gone.
+		_, _, _ = place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: pb.SinkOwner, Keys: keysAfter(r, old, Find(r, sink).GetKeys(), true)}) // The sink learns later if its history is gone.
 	}
 }
 

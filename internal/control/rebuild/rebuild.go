@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -24,6 +25,8 @@ type Plan struct {
 	// Heard is the highest timestamp that any store knows of, and Horizon and Revision are the highest of their kinds.
 	Heard, Horizon timestamp.TS
 	Revision       uint64
+	// History is how far any store may have collected each key.
+	History horizons.Map
 	// LostFrom is a timestamp up to which every directory has all of its commits. Nothing shows whether they are the latest.
 	LostFrom timestamp.TS
 	// Missing are the stores that have made no offer, in order.
@@ -55,6 +58,7 @@ func From(offers []*pb.StoreOffer) (*Plan, error) {
 		}
 		byID[o.Join.StoreId] = o
 		p.LostFrom, p.Horizon = min(p.LostFrom, timestamp.TS(o.Join.DiskMemory.GetSettled())), max(p.Horizon, timestamp.TS(o.Record.GetHorizon()))
+		p.History = p.History.Max(horizons.OfStore(o.Record.GetHorizon(), cmp.Or(o.Record, &pb.StoreRecord{}).HistoryHorizon, o.Record.GetSpared()))
 		for _, m := range memories(o) {
 			p.Heard = max(p.Heard, timestamp.TS(m.GetTimestamp()), timestamp.TS(m.GetMark()))
 			p.Horizon, p.Revision = max(p.Horizon, timestamp.TS(m.GetHorizon())), max(p.Revision, m.GetRevision())

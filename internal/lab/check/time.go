@@ -90,27 +90,41 @@ func refusalNeverGaps(w *world, r *Result) {
 	for _, h := range w.histories {
 		shown := horizonsShown(h)
 		var sightings []sighting
+		var partial []shownHorizon // Other keys may be held below these.
 		for _, s := range shown {
-			sightings = append(sightings, sighting{s.Return, s.TS})
+			if s.of == nil || w.forced(h, s.Horizon, true) || !w.mayHoldOthers(*s.of) {
+				sightings = append(sightings, sighting{s.Return, s.TS})
+			} else {
+				partial = append(partial, s)
+			}
 			highest = max(highest, s.TS)
 			if why := w.horizonTooHigh(h, s); !r.expect(why == "") {
 				r.explain("%s showed the horizon %d at %.3fs, %s", s.Node, s.TS, s.Return.Seconds(), why)
 			}
 		}
 		known := newRatchet(sightings)
+		floorOf := func(f history.Filter, at time.Duration) history.TS {
+			floor := known.before(at)
+			for _, s := range partial {
+				if s.Return < at && includes(f, *s.of) {
+					floor = max(floor, s.TS)
+				}
+			}
+			return floor
+		}
 		for _, s := range h.Horizons {
 			if floor := known.before(s.Call); !r.expect(s.TS >= floor) {
 				r.explain("%s showed the horizon %d at %.3fs, after %d had shown", s.Node, s.TS, s.Call.Seconds(), floor)
 			}
 		}
 		for _, a := range h.Audits {
-			if floor := known.before(a.Call); a.Horizon == 0 && !r.expect(a.From >= floor) {
+			if floor := floorOf(a.Filter, a.Call); a.Horizon == 0 && !r.expect(a.From >= floor) {
 				r.explain("an audit from %d was answered at %.3fs, below the horizon %d", a.From, a.Call.Seconds(), floor)
 			}
 		}
 		for _, c := range w.conns {
-			if c.history == h && c.Accepted && !r.expect(c.From >= known.before(c.Call)) {
-				r.explain("%s was served after the horizon %d had shown", c, known.before(c.Call))
+			if c.history == h && c.Accepted && !r.expect(c.From >= floorOf(c.Filter, c.Call)) {
+				r.explain("%s was served after the horizon %d had shown", c, floorOf(c.Filter, c.Call))
 			}
 		}
 	}
@@ -127,22 +141,62 @@ func refusalNeverGaps(w *world, r *Result) {
 	}
 }
 
-// horizonsShown lists every answer that proves how high the horizon was.
-func horizonsShown(h *history.History) []history.Horizon {
-	shown := slices.Clone(h.Horizons)
+// A shownHorizon is that of all keys, or else the highest among some that were refused.
+type shownHorizon struct {
+	history.Horizon
+	of *history.Filter
+}
+
+// includes reports whether outer has every key of inner, but for their partitions.
+func includes(outer, inner history.Filter) bool {
+	if inner.Prefixes == [len(inner.Prefixes)]history.Key{} {
+		return outer.Covers(inner.Span)
+	}
+	return !slices.ContainsFunc(inner.Prefixes[:], func(p history.Key) bool { return p != "" && !outer.Covers(history.Prefix(p)) })
+}
+
+// mayHoldOthers reports whether the horizon of some keys may differ from that of others, since a named consumer reads only part of them, or other keys.
+func (w *world) mayHoldOthers(f history.Filter) bool {
+	return slices.ContainsFunc(w.conns, func(c *conn) bool {
+		return c.Consumer != "" && (!includes(c.Filter, f) || !includes(f, c.Filter))
+	})
+}
+
+// holds reports whether a consumer keeps the history of all keys of f. One that has never read keeps that of every key.
+func (w *world) holds(consumer string, f *history.Filter) bool {
+	return f == nil || !slices.ContainsFunc(w.conns, func(c *conn) bool { return c.Consumer == consumer && !includes(c.Filter, *f) })
+}
+
+// forced reports whether somebody may have forced the horizon as far as s shows it, or exactly there.
+func (w *world) forced(h *history.History, s history.Horizon, exactly bool) bool {
+	for _, other := range w.histories {
+		for _, c := range other.Collections {
+			if c.Force && !c.Refused && (c.Horizon == s.TS || c.Horizon > s.TS && !exactly) && (other != h || c.Call <= s.Return) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// horizonsShown lists every answer that proves how high a horizon was.
+func horizonsShown(h *history.History) (shown []shownHorizon) {
+	for _, s := range h.Horizons {
+		shown = append(shown, shownHorizon{Horizon: s})
+	}
 	for _, c := range h.Collections {
 		if c.OK {
-			shown = append(shown, history.Horizon{Interval: c.Interval, Node: "a collection", TS: c.Horizon})
+			shown = append(shown, shownHorizon{Horizon: history.Horizon{Interval: c.Interval, Node: "a collection", TS: c.Horizon}})
 		}
 	}
 	for _, c := range h.Conns {
 		if c.Ending == history.TooOld {
-			shown = append(shown, history.Horizon{Interval: c.Interval, Node: c.Node, TS: c.Horizon})
+			shown = append(shown, shownHorizon{history.Horizon{Interval: c.Interval, Node: c.Node, TS: c.Horizon}, &c.Filter})
 		}
 	}
 	for _, a := range h.Audits {
 		if a.Horizon != 0 {
-			shown = append(shown, history.Horizon{Interval: a.Interval, Node: "an audit", TS: a.Horizon})
+			shown = append(shown, shownHorizon{history.Horizon{Interval: a.Interval, Node: "an audit", TS: a.Horizon}, &a.Filter})
 		}
 	}
 	return shown
@@ -150,13 +204,9 @@ func horizonsShown(h *history.History) []history.Horizon {
 
 // horizonTooHigh says which limit an unforced horizon has passed, if any. Holds
 // lapse only after days, which no run lasts.
-func (w *world) horizonTooHigh(h *history.History, s history.Horizon) string {
-	for _, other := range w.histories {
-		for _, c := range other.Collections {
-			if c.Force && !c.Refused && c.Horizon >= s.TS && (other != h || c.Call <= s.Return) {
-				return ""
-			}
-		}
+func (w *world) horizonTooHigh(h *history.History, s shownHorizon) string {
+	if w.forced(h, s.Horizon, false) {
+		return ""
 	}
 	now := s.Now
 	for i := 0; now == 0 && i < len(h.Horizons); i++ { // A later reading is no lower.
@@ -177,7 +227,7 @@ func (w *world) horizonTooHigh(h *history.History, s history.Horizon) string {
 		}
 	}
 	for _, a := range h.Acks {
-		if a.OK && a.Return < s.Call && s.TS > tried[a.Consumer] {
+		if a.OK && a.Return < s.Call && s.TS > tried[a.Consumer] && w.holds(a.Consumer, s.of) {
 			return fmt.Sprintf("past the hold of %s at %d, and nobody forced it", a.Consumer, tried[a.Consumer])
 		}
 	}

@@ -20,16 +20,21 @@ func BenchmarkABacklogFromTheStores(b *testing.B) {
 	time.Sleep(7 * time.Second)
 	stop()
 	until := client.LastBefore(time.Now())
-	rate := func(before bool) float64 {
-		m, began := new(meter), time.Now()
+	measure := func(name string, before bool) {
+		defer s.profile(name, 6)()
+		m, began, capture, stores := new(meter), time.Now(), s.captureSeconds(), s.cpuSeconds(s.Stores...)
 		s.read(m, 1, func(int) client.Options { return client.Options{From: &from, Until: &until, Before: before} })()
-		b.ReportMetric(float64(m.changes.Load()), "changes")
-		return float64(m.changes.Load()) / time.Since(began).Seconds()
+		changes := float64(m.changes.Load())
+		b.ReportMetric(changes, "changes")
+		b.ReportMetric(float64(m.bytes.Load())/changes, "B-each")
+		b.ReportMetric(changes/time.Since(began).Seconds(), name+"/s")
+		b.ReportMetric((s.captureSeconds()-capture)*1e6/changes, name+"-capture-µs")
+		b.ReportMetric((s.cpuSeconds(s.Stores...)-stores)*1e6/changes, name+"-stores-µs")
 	}
 	time.Sleep(time.Second)
-	b.ReportMetric(rate(true), "with-previous/s")
+	measure("with-previous", true)
 	capture := s.Captures[0]
 	capture.Kill()
 	s.check(errors.Join(os.RemoveAll(capture.Dir), capture.Start(), s.WaitReady(s.ctx)))
-	b.ReportMetric(rate(false), "beyond-the-log/s")
+	measure("beyond-the-log", false)
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strconv"
@@ -164,20 +165,37 @@ func ofTenants(tenants int, from *client.Timestamp) func(int) client.Options {
 	}
 }
 
-// captureSeconds returns the CPU time of the capture node.
-func (s *site) captureSeconds() (seconds float64) {
+func (s *site) captureSeconds() float64 { return s.cpuSeconds(s.Captures...) }
+
+func (s *site) cpuSeconds(nodes ...*cluster.Node) (seconds float64) {
 	if runtime.GOOS != "linux" {
 		s.Skip("it reads CPU times from /proc")
 	}
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", s.Captures[0].PID()))
-	if err != nil || !s.Captures[0].Running() {
-		s.Fatal("the capture node has ended", err)
-	}
-	for _, field := range strings.Fields(string(stat))[13:15] {
-		ticks, _ := strconv.ParseFloat(field, 64)
-		seconds += ticks / 100
+	for _, n := range nodes {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID()))
+		if err != nil || !n.Running() {
+			s.Fatal("a node has ended", err)
+		}
+		for _, field := range strings.Fields(string(stat))[13:15] {
+			ticks, _ := strconv.ParseFloat(field, 64)
+			seconds += ticks / 100
+		}
 	}
 	return seconds
+}
+
+// profile has each node's profile of the next seconds written to the directory RANGEFEED_PROFILES, if that is set.
+func (s *site) profile(name string, seconds int) (wait func()) {
+	var taken sync.WaitGroup
+	for i, n := range slices.Concat(s.Captures, s.Stores) {
+		if dir := os.Getenv("RANGEFEED_PROFILES"); dir != "" {
+			taken.Go(func() {
+				url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", n.Addr(), seconds)
+				s.check(exec.CommandContext(s.ctx, "curl", "-so", fmt.Sprintf("%s/%s-%d.pprof", dir, name, i), url).Run())
+			})
+		}
+	}
+	return taken.Wait
 }
 
 func (s *site) watch(length time.Duration, meters ...*meter) (cores float64) {
@@ -229,6 +247,7 @@ func BenchmarkDeliveryToACrowd(b *testing.B) {
 			s.read(all, crowd, ofTenants(tenants, nil))()
 			s.write(load{commits: 1000, keys: 52, tenants: tenants, maxValue: maxValue})
 			s.watch(time.Second)
+			defer s.profile(fmt.Sprint("crowd", maxValue), 3)()
 			b.ReportMetric(s.watch(length, all), "cores")
 			b.ReportMetric(float64(all.changes.Load())/length.Seconds()/1e6, "M/s")
 			b.ReportMetric(float64(all.bytes.Load()>>20)/length.Seconds(), "MiB/s")

@@ -5,6 +5,7 @@ package clock
 import (
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -26,6 +27,9 @@ type Clock struct {
 	HighestFence timestamp.TS
 	// Horizon is the GC safe point: versions below it may have been collected.
 	Horizon timestamp.TS
+	// History says how far each key may really have been, which is never above Horizon. A range's log raises only Horizon,
+	// since an entry does not say which keys are spared.
+	History horizons.Map
 }
 
 // Observe takes in a fence of this store or another.

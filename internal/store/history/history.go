@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
@@ -53,6 +54,8 @@ type Config struct {
 	Timeline func() uint64
 	// Lineage is needed only for reads of ids.
 	Lineage func() timeline.Lineage
+	// Horizons is called on the loop. If it is nil, every key has the horizon of the view.
+	Horizons func() horizons.Map
 	// Budget is shared with the store's other scans.
 	Budget *scan.Budget
 }
@@ -77,7 +80,7 @@ func NewServer(ranges Ranges, do func(func()), cfg Config) *Server {
 // step waits for admit to give it a slot, runs plan on the loop, and then runs read with a
 // snapshot of the same moment.
 func (s *Server) step(ctx context.Context, target *pb.StreamTarget, admit func(context.Context, func()) error,
-	plan func(), read func(engine.Reader, timestamp.TS) error) error {
+	plan func(), read func(engine.Reader, horizons.Map) error) error {
 	if err := target.Check(s.cfg.Cluster, s.cfg.Store, s.cfg.Timeline); err != nil {
 		return err
 	}
@@ -99,13 +102,17 @@ func (s *Server) step(ctx context.Context, target *pb.StreamTarget, admit func(c
 }
 
 // snapshot returns nil if ctx ends before the loop has come to it.
-func (s *Server) snapshot(ctx context.Context, plan func()) (view engine.View, horizon timestamp.TS) {
+func (s *Server) snapshot(ctx context.Context, plan func()) (view engine.View, horizon horizons.Map) {
 	var once sync.Once // Decides between the loop and ctx, so that no view is left open.
 	taken := make(chan struct{})
 	s.do(func() {
 		once.Do(func() {
 			plan()
-			view, horizon = s.ranges.View()
+			var ofAll timestamp.TS
+			view, ofAll = s.ranges.View()
+			if horizon = horizons.Flat(ofAll); s.cfg.Horizons != nil {
+				horizon = s.cfg.Horizons()
+			}
 			close(taken)
 		})
 	})
@@ -207,10 +214,15 @@ func (r *read) plan(ranges Ranges) {
 	}
 }
 
-func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
+func (r *read) run(view engine.Reader, of horizons.Map) error {
+	spans := make([]span.Span, len(r.req.GetParts()))
+	for i, p := range r.req.GetParts() {
+		spans[i] = p.Span()
+	}
+	horizon := of.Highest(spans...)
 	kept := r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM || r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_CHANGES
 	if r.ids() {
-		r.from = max(r.from, horizon)
+		r.from = max(r.from, of.Top()) // No consumer keeps ids alive.
 	}
 	if r.from < horizon && !kept {
 		r.resp = &pb.HistoryResponse{Horizon: uint64(horizon)}

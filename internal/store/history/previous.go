@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/scan"
@@ -68,12 +69,14 @@ func (s *Server) Previous(ctx context.Context, req *pb.PreviousRequest) (*pb.Pre
 	if time.Since(oldest.Time()) < recentAge {
 		admit, lanes = s.admitRecent, s.cfg.Budget.Live
 	}
-	err := s.step(ctx, req.GetTarget(), admit, plan, func(view engine.Reader, horizon timestamp.TS) error {
+	err := s.step(ctx, req.GetTarget(), admit, plan, func(view engine.Reader, of horizons.Map) error {
 		// Collection keeps each key's last version at or below the horizon, so the
 		// first change above it still has its predecessor.
-		if oldest <= horizon {
-			resp.Horizon = uint64(horizon)
-			return nil
+		for _, c := range changes {
+			if c.TS <= of.Top() && c.TS <= of.At(c.Key) {
+				resp.Horizon = uint64(of.At(c.Key))
+				return nil
+			}
 		}
 		found, err := lanes.Previous(view, changes, writtenBy, maxCallBytes)
 		for i, old := range found {

@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
@@ -238,7 +239,7 @@ func (n *node) versions(key string) (all []timestamp.TS) {
 
 // collect raises the node's horizon, and sweeps until there is nothing to sweep.
 func (n *node) collect(horizon timestamp.TS) {
-	n.host.RaiseHorizon(horizon)
+	n.host.RaiseHorizon(horizons.Flat(horizon))
 	for s := n.host.NextSweep(); s != nil; s = n.host.NextSweep() {
 		for more := true; more; more = n.host.FinishSweep(s) {
 			n.rig.must(s.Run())

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
@@ -17,7 +18,7 @@ type collector struct {
 	replicas *registry
 	storage  *storage
 
-	spared    timestamp.TS // Sweeps stop here, if that is below the horizon.
+	spared    horizons.Map // Sweeps stop here, if that is below the horizon.
 	eager     bool         // Large ranges are swept as often as small ones.
 	sweepFrom []byte       // Where the pass over all replicas goes on.
 	// sweptLarge says that the last sweep took long enough to pay for a look at all replicas.
@@ -48,12 +49,11 @@ type Sweep struct {
 
 // nextSweep implements [Host.NextSweep].
 func (gc *collector) nextSweep() (s *Sweep) {
-	horizon := min(gc.clock.Horizon, gc.spared)
 	// Placement acts on sizes, so a split's guess does not wait for a long pass to come round.
 	if gc.sweptLarge {
 		gc.replicas.byKey.Ascend(func(r *replica) bool {
 			if r.table.Unmeasured && r.sweepable() {
-				s = gc.begin(r, horizon, false)
+				s = gc.begin(r, gc.horizonOf(r), false)
 			}
 			return s == nil
 		})
@@ -63,7 +63,7 @@ func (gc *collector) nextSweep() (s *Sweep) {
 	}
 	gc.sweptLarge = false
 	gc.replicas.byKey.AscendGreaterOrEqual(&replica{desc: &pb.Range{Start: gc.sweepFrom}}, func(r *replica) bool {
-		t, bytes := r.table, r.table.Bytes
+		t, bytes, horizon := r.table, r.table.Bytes, gc.horizonOf(r)
 		if gc.eager {
 			bytes = 0
 		}
@@ -76,6 +76,11 @@ func (gc *collector) nextSweep() (s *Sweep) {
 		gc.sweepFrom = span.Key(s.rest.Start).End
 	}
 	return s
+}
+
+// horizonOf returns how far a range may be swept. A range keeps all that any of its keys must, until it has grown and split.
+func (gc *collector) horizonOf(r *replica) timestamp.TS {
+	return min(gc.clock.History.Lowest(r.desc.Span()), gc.spared.Lowest(r.desc.Span()))
 }
 
 // sweepable reports false while entries may be applied again, which could put back what a collected delete was hiding.

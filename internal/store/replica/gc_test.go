@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/horizons"
 )
 
 func TestARestartOrAMoveRepeatsNoSweepAndForgetsNone(t *testing.T) {
@@ -17,7 +19,7 @@ func TestARestartOrAMoveRepeatsNoSweepAndForgetsNone(t *testing.T) {
 	last := c.put("k")
 	c.run(time.Second)
 	c.nodes[1].collect(last)
-	c.nodes[2].host.RaiseHorizon(last)
+	c.nodes[2].host.RaiseHorizon(horizons.Flat(last))
 	c.must(c.nodes[2].host.NextSweep().Run()) // It is never finished.
 	c.move("k", 3, 4)
 	c.run(2 * saveInterval)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
@@ -221,12 +222,15 @@ func (h *Host) PartFromAll() bool {
 
 // Garbage collection.
 
-// RaiseHorizon lets the host collect garbage up to a horizon that control has
-// durably published, and makes it refuse reads and new locks below that.
-func (h *Host) RaiseHorizon(horizon timestamp.TS) { h.storage.raiseHorizon(horizon) }
+// RaiseHorizon lets the host collect garbage up to horizons that control has durably
+// published, and makes it refuse transactions' reads and new locks below the highest of them.
+func (h *Host) RaiseHorizon(to horizons.Map) { h.storage.raiseHistory(to) }
 
-// Spare keeps the versions above ts from being collected, even below the horizon.
-func (h *Host) Spare(ts timestamp.TS) { h.collector.spared = ts }
+// Horizons returns the timestamps above which each key has all its versions.
+func (h *Host) Horizons() horizons.Map { return h.clock.History }
+
+// Spare keeps the versions above those timestamps from being collected, even below their horizons.
+func (h *Host) Spare(above horizons.Map) { h.collector.spared = above }
 
 // NextSweep returns the next sweep that is due, or nil at the end of a pass over
 // all replicas. Call its Run elsewhere, and then FinishSweep.

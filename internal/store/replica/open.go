@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/clock"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
@@ -102,7 +103,7 @@ func assemble(cfg Config) *Host {
 		merges: h.merges, driver: h.driver, rejoiner: h.rejoiner, handover: h.handover, elections: h.elections,
 		remover: h.remover, parting: h.parting, storage: h.storage,
 	}
-	h.collector = &collector{base: b, replicas: h.replicas, storage: h.storage, spared: timestamp.Max}
+	h.collector = &collector{base: b, replicas: h.replicas, storage: h.storage, spared: horizons.Flat(timestamp.Max)}
 	h.upkeep = &upkeep{
 		base: b, peers: h.peers, rejoin: h.rejoin, quota: h.quota, pusher: h.pusher, replicas: h.replicas, storage: h.storage,
 		roles: h.roles, replication: h.replication,

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/horizons"
 )
 
 func TestTheSizesThatASplitHasGuessedAreMeasuredAfterARestartOrAMove(t *testing.T) {
@@ -36,7 +38,7 @@ func TestWhatIsWrittenWhileARangeIsMeasuredIsCounted(t *testing.T) {
 	c.lead("k", 1)
 	c.put("k")
 	n := c.nodes[1]
-	n.host.RaiseHorizon(n.replica("k").table.LastWrite)
+	n.host.RaiseHorizon(horizons.Flat(n.replica("k").table.LastWrite))
 	s := n.host.NextSweep()
 	c.put(strings.Repeat("x", 4000))
 	want := n.replica("k").table.Bytes

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/lockquota"
@@ -151,6 +152,7 @@ func (st *storage) record(r *replica) engine.Pair {
 
 func (st *storage) storeRecord() engine.Pair {
 	record := &pb.StoreRecord{Horizon: uint64(st.clock.Horizon), WholeSince: st.peers.Self.WholeSince}
+	record.HistoryHorizon, record.Spared = st.clock.History.EncodeBeside(st.clock.Horizon)
 	for _, p := range st.peers.All() {
 		record.Peers = append(record.Peers, &pb.PeerProcess{Store: p.Store, Incarnation: p.Incarnation, Synced: p.Synced})
 	}
@@ -222,7 +224,15 @@ func (st *storage) saveAll() {
 // A late tick is forgotten latenessFade times as slowly as time passes. For waitsInSync, see [storage.syncTime].
 const latenessFade, waitsInSync = 8, 3
 
-// raiseHorizon implements [Host.RaiseHorizon].
+// raiseHistory implements [Host.RaiseHorizon].
+func (st *storage) raiseHistory(to horizons.Map) {
+	if to = st.clock.History.Max(to); !to.Equal(st.clock.History) {
+		st.clock.History, st.clock.Horizon = to, max(st.clock.Horizon, to.Top())
+		st.write(st.storeRecord())
+	}
+}
+
+// raiseHorizon takes the horizon of transactions from an entry.
 func (st *storage) raiseHorizon(horizon timestamp.TS) {
 	if horizon > st.clock.Horizon {
 		st.clock.Horizon = horizon

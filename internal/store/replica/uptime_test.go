@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
@@ -76,7 +77,7 @@ func (q *quietStore) live(d time.Duration) {
 		}
 		for _, n := range c.running() {
 			n.promises, n.changes, n.reports = nil, nil, nil
-			n.host.RaiseHorizon(c.oracle.Add(-retention))
+			n.host.RaiseHorizon(horizons.Flat(c.oracle.Add(-retention)))
 			for sweep := n.host.NextSweep(); sweep != nil; sweep = n.host.NextSweep() {
 				for more := true; more; more = n.host.FinishSweep(sweep) {
 					c.must(sweep.Run())
