@@ -5,7 +5,7 @@ A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 294 was caught:** those of [a sink's workers](#a-sinks-workers), those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 311 was caught:** those of [a horizon for each span](a-horizon-for-each-span.md), those of [a sink's workers](#a-sinks-workers), those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
 - The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
@@ -130,6 +130,9 @@ or an assertion in the product or in a simulated client.
 | `sweeps-spared-keys` | A range is swept only as far as the lowest horizon of its keys | not simulated | `TestNoStoreCollectsSparedKeysOrClaimsHistoryThatItLacks` | not simulated |
 | `spared-forgotten-in-restart` | A store's record has the spared keys, and the horizon that goes with them | not simulated | `TestNoStoreCollectsSparedKeysOrClaimsHistoryThatItLacks` | not simulated |
 | `history-falls` | A notice that comes late lowers no key's horizon | not simulated | `TestNoStoreCollectsSparedKeysOrClaimsHistoryThatItLacks` | not simulated |
+| `read-by-lowest-horizon` | A read of history is refused if any of its keys is below its horizon | not simulated | `TestAReadIsRefusedIfAnyOfItsKeysHasLostItsHistory` | not simulated |
+| `previous-by-lowest-horizon` | A previous value is read only above its own key's horizon | not simulated | `TestAReadIsRefusedIfAnyOfItsKeysHasLostItsHistory` | not simulated |
+| `forgets-by-highest-horizon` | Losses and timelines are forgotten only below the lowest horizon of any key | not simulated | `TestALossIsRememberedWhileAConsumerOfAnyKeyIsBelowIt` | not simulated |
 | `oracle-unconfirmed` | The oracle confirms its epoch after a request has arrived | not simulated | `TestAnOracleThatReachesNoPeerAnswersNothingThoughItsMarkHasRoom` | not simulated |
 | `oracle-forgets-mark` | A new oracle starts above its predecessor's mark | not simulated | `TestTimestampsSurviveWrongClocks` | not simulated |
 | `pebble-hears-failure` | A failed write stops the store before Pebble can panic over it | not in 100 | `TestAFailureOfAnyWriteIsFatalAndLosesNothingSynced` | not in 20 |
