@@ -52,6 +52,8 @@ type Request struct {
 	Confirmed bool
 	// Quiet says that the reader is in no hurry for checkpoints that cover no change.
 	Quiet bool
+	// Slots, if set, leaves out the changes of other slots. The sums are still those of all. It is for ByCommit only.
+	Slots *Slots
 }
 
 // MaxBatchBytes bounds a batch's changes, unless it holds a single larger one. A

@@ -26,6 +26,7 @@ type cursor struct {
 	member            shard.Member
 	req               Request
 	limited, filtered bool // To some spans; to those or a partition.
+	sieved            bool // It is filtered, or has slots.
 
 	at         change.Position
 	checkpoint timestamp.TS
@@ -36,7 +37,7 @@ type cursor struct {
 	resolved timestamp.TS // The checkpoint of req.Keys, as last polled.
 	replay   replay
 	early    *early // Nil for ByCommit.
-	sieve    sieve  // Used only if it is filtered.
+	sieve    sieve  // Used only if it is sieved.
 
 	buf    []byte
 	own    []byte // Set aside while buf is one of the source's wide ones.
@@ -58,7 +59,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		} else {
 			sealed = c.shard.Sealed()
 		}
-		if !c.filtered || c.early != nil || c.sieve.broad || c.sieve.held { // Any other follows the router, or is on its way there.
+		if !c.sieved || c.early != nil || c.sieve.broad && !c.sieve.following || c.sieve.held { // Any other follows the router, or is on its way there.
 			c.member.Ask()
 		}
 		if c.early != nil {
@@ -124,7 +125,7 @@ func (c *cursor) step() (batch Batch, more bool) {
 	if c.replay.slice != nil {
 		return c.readSlice()
 	}
-	if c.filtered {
+	if c.sieved {
 		if !c.sieve.following && !c.sieve.broad && c.at.Complete() < c.shard.Head().Add(-pollInterval) {
 			c.source.sifting <- struct{}{}
 			defer func() { <-c.source.sifting }()
@@ -265,6 +266,9 @@ func (c *cursor) take(changes change.Block, through change.Position) Batch {
 }
 
 func (c *cursor) moveTo(through change.Position, changes change.Block) Batch {
+	if c.req.Slots != nil {
+		changes = c.req.Slots.keep(c.buf[:0], changes)
+	}
 	batch := Batch{Changes: changes}
 	if c.at = through; !through.Inside() {
 		batch.Checkpoint, batch.Sum = through.TS, c.sum
@@ -297,7 +301,9 @@ func (c *cursor) Close() {
 	}
 	c.closed, c.err = true, io.ErrClosedPipe
 	c.replay.endSlice()
-	c.leaveRouter()
+	if c.leaveRouter(); c.sieved {
+		c.source.router.countTwin(c.sieve.key, -1)
+	}
 	c.leaveSpools()
 	c.narrow()
 	if c.poll != nil {

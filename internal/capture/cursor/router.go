@@ -1,7 +1,9 @@
 package cursor
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +23,8 @@ const (
 )
 
 // A router reads the end of the log once for all the cursors that want few of its keys. It tells
-// each where its changes lie, and wakes only those that have some. It runs while there are any.
+// each where its changes lie, and wakes only those that have some. Cursors of the same keys share that work, however many keys they want.
+// It runs while there are any.
 type router struct {
 	shard *shard.Shard
 	size  atomic.Int64 // Of inboxes.
@@ -29,11 +32,13 @@ type router struct {
 	passMu sync.Mutex // Held while reading the log. Taken before mu.
 
 	mu      sync.Mutex
-	inboxes map[*inbox]struct{}
-	eager   map[*inbox]struct{} // Those that may want a checkpoint without changes.
+	streams map[string]*stream
+	twins   map[string]*atomic.Int32 // How many cursors are open for each stream's key, whether they follow it or not.
+	eager   map[*inbox]struct{}      // Those that may want a checkpoint without changes.
 	routes  routes
 	touched []*inbox
-	found   []*inbox
+	// found want the change in hand, grown some of the frame's, and woken some of the pass's.
+	found, grown, woken []*stream
 	// It has come to next and through. No change before next is above reach.
 	next    log.Offset
 	through change.Position
@@ -41,9 +46,9 @@ type router struct {
 	stop    func()
 }
 
-// An inbox is what a router has found for one cursor, from the place where that has joined.
+// An inbox is one cursor's part in a stream, from the place where that has joined.
 type inbox struct {
-	filter log.Filter
+	stream *stream
 	// wakeFrom is the checkpoint from which the cursor is woken even with no changes.
 	wakeFrom timestamp.TS
 	wake     chan struct{}
@@ -52,25 +57,41 @@ type inbox struct {
 	reach timestamp.TS
 
 	// The rest is guarded by the router's mu.
-	log.Picked // Next and Through are set only once it has ended, and are the router's until then.
-	ended      bool
-	touched    bool
+	taken   place
+	ended   bool
+	touched bool
 }
 
 func newRouter(s *shard.Shard) *router {
-	return &router{shard: s, inboxes: map[*inbox]struct{}{}, eager: map[*inbox]struct{}{}}
+	return &router{shard: s, streams: map[string]*stream{}, twins: map[string]*atomic.Int32{}, eager: map[*inbox]struct{}{}}
+}
+
+// countTwin counts a cursor that is opened or closed, and returns the count for its key.
+func (r *router) countTwin(key string, delta int32) *atomic.Int32 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	count := cmp.Or(r.twins[key], new(atomic.Int32))
+	if r.twins[key] = count; count.Add(delta) == 0 {
+		delete(r.twins, key)
+	}
+	return count
 }
 
 // join begins an inbox where the router is. Pass it to leave in the end.
-func (r *router) join(filter log.Filter, wakeFrom timestamp.TS) *inbox {
+func (r *router) join(key string, filter log.Filter, slots *Slots, wakeFrom timestamp.TS) *inbox {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.inboxes) == 0 {
+	if len(r.streams) == 0 {
 		r.jumpToEndLocked()
 	}
-	in := &inbox{filter: filter, wakeFrom: wakeFrom, wake: make(chan struct{}, 1), start: r.next, reach: r.reach}
-	r.inboxes[in] = struct{}{}
-	if r.routes.add(filter, in); wakeFrom != timestamp.Max {
+	s := r.streams[key]
+	if s == nil {
+		s = &stream{key: key, filter: filter, slots: slots, chunks: []*chunk{{}}}
+		r.streams[key] = s
+		r.routes.add(filter, s)
+	}
+	in := &inbox{stream: s, wakeFrom: wakeFrom, wake: make(chan struct{}, 1), start: r.next, reach: r.reach, taken: s.end()}
+	if s.inboxes = append(s.inboxes, in); wakeFrom != timestamp.Max {
 		r.eager[in] = struct{}{}
 	}
 	if r.size.Add(1) == 1 {
@@ -98,29 +119,32 @@ func (r *router) jumpToEndLocked() {
 	r.next, r.through.TS, r.reach = r.shard.Sieve().End()
 }
 
-// endLocked routes nothing more to an inbox. What it has is still good.
+// endLocked routes nothing more to an inbox. Its cursor goes on by itself from what it has taken.
 func (r *router) endLocked(in *inbox) {
 	if in.ended {
 		return
 	}
-	for len(in.Refs) > 0 && in.Refs[len(in.Refs)-1].At >= r.next {
-		in.Refs = in.Refs[:len(in.Refs)-1]
-	}
-	in.ended, in.Next, in.Through = true, r.next, r.through
-	r.routes.remove(in.filter, in)
-	delete(r.inboxes, in)
+	s := in.stream
+	in.ended, s.inboxes = true, slices.DeleteFunc(s.inboxes, func(other *inbox) bool { return other == in })
 	delete(r.eager, in)
+	if len(s.inboxes) == 0 {
+		r.routes.remove(s.filter, s)
+		delete(r.streams, s.key)
+		s.chunks = nil
+	}
 }
 
-// collect replaces p, which must be spent, by what the inbox has. It reports whether more may follow.
-func (r *router) collect(in *inbox, p *log.Picked) (open bool) {
+// collect returns the next stretch of an inbox, or false if that has ended. More says that there is another already.
+func (r *router) collect(in *inbox) (p log.Picked, of copies, more, open bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !in.ended {
-		in.Next, in.Through = r.next, r.through
+	if in.ended {
+		return p, of, false, false
 	}
-	*p, in.Refs = in.Picked, p.Refs[:0]
-	return !in.ended
+	if p, of, more = in.stream.take(&in.taken); !more {
+		p.Next, p.Through = r.next, r.through
+	}
+	return p, of, more, true
 }
 
 func (r *router) run(ctx context.Context) {
@@ -149,7 +173,7 @@ func (r *router) pass() (woken int, more bool) {
 	defer r.mu.Unlock()
 	began := r.through
 	more = true
-	for frames := 0; more && frames < maxPassFrames && len(r.inboxes) > 0; frames++ {
+	for frames := 0; more && frames < maxPassFrames && len(r.streams) > 0; frames++ {
 		at, after := r.next, r.through.Complete()
 		r.mu.Unlock()
 		read := r.shard.ReadLog(after, at, header[:0])
@@ -165,6 +189,14 @@ func (r *router) pass() (woken int, more bool) {
 			}
 		}
 	}
+	for _, s := range r.woken {
+		for _, in := range s.inboxes {
+			r.touchLocked(in)
+		}
+		s.woken = false
+	}
+	clear(r.woken)
+	r.woken = r.woken[:0]
 	for _, in := range r.touched {
 		select {
 		case in.wake <- struct{}{}:
@@ -175,7 +207,7 @@ func (r *router) pass() (woken int, more bool) {
 	}
 	clear(r.touched)
 	r.touched = r.touched[:0]
-	return woken, more && len(r.inboxes) > 0
+	return woken, more && len(r.streams) > 0
 }
 
 func (r *router) touchLocked(in *inbox) {
@@ -187,9 +219,8 @@ func (r *router) touchLocked(in *inbox) {
 func (r *router) routeLocked(read log.Read) (more bool) {
 	f := read.Frame
 	if read.GapEnd != 0 { // Each cursor has to find that for itself.
-		for in := range r.inboxes {
-			r.touchLocked(in)
-			r.endLocked(in)
+		for _, s := range r.streams {
+			r.dismissLocked(slices.Clone(s.inboxes))
 		}
 		return false
 	}
@@ -201,11 +232,9 @@ func (r *router) routeLocked(read log.Read) (more bool) {
 			continue
 		}
 		ref := log.RefTo(record, at)
-		for _, in := range r.found {
-			if r.touchLocked(in); len(in.Refs) < log.MaxRefs {
-				in.Refs = append(in.Refs, ref)
-			} else {
-				r.endLocked(in)
+		for _, s := range r.found {
+			if s.add(record, ref, r.shard.BlockBytes()); !s.grown {
+				s.grown, r.grown = true, append(r.grown, s)
 			}
 		}
 	}
@@ -217,5 +246,20 @@ func (r *router) routeLocked(read log.Read) (more bool) {
 		r.through = through
 	}
 	r.next, r.reach = read.Next, max(r.reach, through.TS)
+	for _, s := range r.grown {
+		if s.grown = false; !s.woken {
+			s.woken, r.woken = true, append(r.woken, s)
+		}
+		r.dismissLocked(s.endFrame(r.next, r.through, r.shard.BlockBytes()))
+	}
+	clear(r.grown)
+	r.grown = r.grown[:0]
 	return !read.AtEnd
+}
+
+func (r *router) dismissLocked(inboxes []*inbox) {
+	for _, in := range inboxes {
+		r.touchLocked(in)
+		r.endLocked(in)
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
-// routes finds the inboxes that want a key, in time that depends on how many do, and hardly on how many there are.
+// routes finds the streams that want a key, in time that depends on how many do, and hardly on how many there are.
 type routes struct {
 	// spans are distinct and sorted. They are also a binary tree, whose root is the middle one.
 	spans []spanRoute
@@ -26,7 +26,7 @@ type spanRoute struct {
 
 type split struct {
 	of      uint32
-	inboxes map[uint32][]*inbox // By the partition's index.
+	streams map[uint32][]*stream // By the partition's index.
 }
 
 func (t *routes) find(sp span.Span) (int, bool) {
@@ -38,31 +38,31 @@ func (t *routes) find(sp span.Span) (int, bool) {
 	})
 }
 
-func (t *routes) add(f log.Filter, in *inbox) {
+func (t *routes) add(f log.Filter, s *stream) {
 	for _, sp := range f.Keys.Spans() {
 		i, found := t.find(sp)
 		if !found {
 			t.spans, t.stale = slices.Insert(t.spans, i, spanRoute{Span: sp}), true
 		}
 		r := &t.spans[i]
-		j := slices.IndexFunc(r.splits, func(s split) bool { return s.of == f.Partition.Of })
+		j := slices.IndexFunc(r.splits, func(sp split) bool { return sp.of == f.Partition.Of })
 		if j < 0 {
-			j, r.splits = len(r.splits), append(r.splits, split{f.Partition.Of, map[uint32][]*inbox{}})
+			j, r.splits = len(r.splits), append(r.splits, split{f.Partition.Of, map[uint32][]*stream{}})
 		}
-		r.splits[j].inboxes[f.Partition.Index] = append(r.splits[j].inboxes[f.Partition.Index], in)
+		r.splits[j].streams[f.Partition.Index] = append(r.splits[j].streams[f.Partition.Index], s)
 	}
 }
 
-func (t *routes) remove(f log.Filter, in *inbox) {
+func (t *routes) remove(f log.Filter, s *stream) {
 	for _, sp := range f.Keys.Spans() {
 		i, _ := t.find(sp)
 		r := &t.spans[i]
-		j := slices.IndexFunc(r.splits, func(s split) bool { return s.of == f.Partition.Of })
-		inboxes, index := r.splits[j].inboxes, f.Partition.Index
-		if inboxes[index] = slices.DeleteFunc(inboxes[index], func(other *inbox) bool { return other == in }); len(inboxes[index]) == 0 {
-			delete(inboxes, index)
+		j := slices.IndexFunc(r.splits, func(sp split) bool { return sp.of == f.Partition.Of })
+		streams, index := r.splits[j].streams, f.Partition.Index
+		if streams[index] = slices.DeleteFunc(streams[index], func(other *stream) bool { return other == s }); len(streams[index]) == 0 {
+			delete(streams, index)
 		}
-		if len(inboxes) == 0 {
+		if len(streams) == 0 {
 			r.splits = slices.Delete(r.splits, j, j+1)
 		}
 		if len(r.splits) == 0 {
@@ -71,8 +71,8 @@ func (t *routes) remove(f log.Filter, in *inbox) {
 	}
 }
 
-// match appends the inboxes that want key. Each comes once, since its own spans are disjoint.
-func (t *routes) match(key []byte, found []*inbox) []*inbox {
+// match appends the streams that want key. Each comes once, since its own spans are disjoint.
+func (t *routes) match(key []byte, found []*stream) []*stream {
 	if t.stale {
 		measure(t.spans)
 		t.stale = false
@@ -94,7 +94,7 @@ func measure(tree []spanRoute) *span.Span {
 	return &root.reach
 }
 
-func matchIn(tree []spanRoute, key []byte, found []*inbox) []*inbox {
+func matchIn(tree []spanRoute, key []byte, found []*stream) []*stream {
 	for len(tree) > 0 {
 		middle := len(tree) / 2
 		root := &tree[middle]
@@ -113,7 +113,7 @@ func matchIn(tree []spanRoute, key []byte, found []*inbox) []*inbox {
 	return found
 }
 
-func (r *spanRoute) match(key []byte, found []*inbox) []*inbox {
+func (r *spanRoute) match(key []byte, found []*stream) []*stream {
 	var hash uint64
 	for _, s := range r.splits {
 		var index uint32
@@ -123,7 +123,7 @@ func (r *spanRoute) match(key []byte, found []*inbox) []*inbox {
 			}
 			index = uint32(hash % uint64(s.of))
 		}
-		found = append(found, s.inboxes[index]...)
+		found = append(found, s.streams[index]...)
 	}
 	return found
 }

@@ -3,6 +3,7 @@ package cursor
 import (
 	"math/rand/v2"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/capture/log"
@@ -18,15 +19,21 @@ const (
 	maxPickSegments = 16
 	// pollPerInbox keeps the looks at the frontier few, however many cursors there are.
 	pollPerInbox = time.Millisecond
+	// A broad cursor joins its twins once it is within joinLag of the log's end.
+	joinLag = 500 * time.Millisecond
 )
 
 // A sieve lets a cursor that wants few keys read only those of the log. It has the router find them at
 // the log's end, and the index before that. Wherever neither can, the cursor reads whole frames like any other.
 type sieve struct {
 	// picked is the stretch that comes next. Its refs before taken have been handed out.
-	picked log.Picked
-	taken  int
-	held   bool // The next of them has yet to be confirmed.
+	picked  log.Picked
+	taken   int
+	held    bool      // The next of them has yet to be confirmed.
+	copies  copies    // Of the refs from taken on, if its stream has them.
+	ownRefs []log.Ref // Memory for the index's. A stream's refs are shared.
+	key     string    // That of its stream.
+	twins   *atomic.Int32
 	// plainUntil is the end of a stretch for which neither was any good.
 	plainUntil log.Offset
 	inbox      *inbox
@@ -40,6 +47,9 @@ type sieve struct {
 }
 
 func (s *sieve) wokenByRouter() bool { return s.following && !s.held }
+
+// alone reports whether the cursor reads whole frames. That is faster for one that wants much of them, unless it can share the router's work.
+func (s *sieve) alone() bool { return s.broad && s.twins.Load() < minSharers }
 
 func (c *cursor) filter() log.Filter { return log.Filter{Keys: c.req.Keys, Partition: c.req.Partition} }
 
@@ -55,11 +65,14 @@ func (c *cursor) sift() (batch Batch, more, done bool) {
 		batch, more = c.follow()
 		return batch, more, true
 	}
-	if s.broad || c.offset < s.plainUntil {
+	if s.alone() || c.offset < s.plainUntil || s.broad && c.at.Complete() < c.shard.Head().Add(-joinLag) {
 		return Batch{}, false, false
 	}
 	s.plainUntil = 0
-	outcome := c.pick()
+	outcome := log.NearEnd
+	if !s.broad {
+		outcome = c.pick()
+	}
 	if s.picked.Next != 0 {
 		return Batch{}, true, true
 	}
@@ -69,7 +82,7 @@ func (c *cursor) sift() (batch Batch, more, done bool) {
 		if c.req.Quiet {
 			wakeFrom = c.req.Until
 		}
-		s.inbox = c.source.router.join(c.filter(), wakeFrom)
+		s.inbox = c.source.router.join(s.key, c.filter(), c.req.Slots, wakeFrom)
 		return Batch{}, true, true
 	}
 	return Batch{}, false, false
@@ -78,7 +91,7 @@ func (c *cursor) sift() (batch Batch, more, done bool) {
 // pick asks the index for the next stretch.
 func (c *cursor) pick() (outcome log.Outcome) {
 	s := &c.sieve
-	p := log.Picked{Refs: s.picked.Refs[:0], Next: c.offset}
+	p := log.Picked{Refs: s.ownRefs[:0], Next: c.offset}
 	var end log.Offset
 	for segments, size := 0, 0; segments < maxPickSegments && size < cap(c.buf)/2 && p.Through.TS < c.req.Until; segments++ {
 		known := len(p.Refs)
@@ -88,7 +101,7 @@ func (c *cursor) pick() (outcome log.Outcome) {
 			}
 			break
 		}
-		s.picked = p
+		s.picked, s.ownRefs, s.copies = p, p.Refs, copies{}
 		for _, ref := range p.Refs[known:] {
 			size += int(ref.Bytes)
 		}
@@ -102,12 +115,12 @@ func (c *cursor) follow() (batch Batch, more bool) {
 	s.following, c.gapEnd = true, 0
 	c.leaveSpools()
 	c.narrow()
-	open := c.source.router.collect(s.inbox, &s.picked)
-	if !open || s.broad {
+	var open bool
+	if s.picked, s.copies, more, open = c.source.router.collect(s.inbox); !open || s.alone() {
 		c.leaveRouter()
 		return Batch{}, true
 	}
-	if batch = c.takePicked(); len(batch.Changes) > 0 || batch.Checkpoint != 0 || s.picked.Next != 0 || s.inbox == nil {
+	if batch = c.takePicked(); more || len(batch.Changes) > 0 || batch.Checkpoint != 0 || s.picked.Next != 0 || s.inbox == nil {
 		return batch, true
 	}
 	if c.at.Complete() < c.shard.Pending().Sealed {
@@ -131,13 +144,17 @@ func (c *cursor) takePicked() Batch {
 		refs = refs[1:]
 	}
 	rest := len(refs)
+	s.copies.skip(s.picked.Refs[s.taken : len(s.picked.Refs)-rest])
 	if ceiling, short := c.confirmedShortOf(through.TS); short {
 		refs, through = refs[:sort.Search(len(refs), func(i int) bool { return refs[i].TS > ceiling })], change.Position{TS: ceiling}
 	}
 	s.held = len(refs) == 0 && rest > 0
 	var changes change.Block
 	var sum change.Sum
-	if len(refs) > 0 {
+	of := s.copies
+	if len(refs) > 0 && len(of.changes) > 0 {
+		changes, sum = of.first(refs, c.shard.BlockBytes())
+	} else if len(refs) > 0 {
 		if changes, sum = c.shard.Sieve().Fetch(refs, c.buf[:0:c.shard.BlockBytes()]); sum.Count == 0 {
 			s.plainUntil, s.picked.Next, s.taken = s.picked.Next, 0, 0
 			c.leaveRouter()
@@ -146,6 +163,7 @@ func (c *cursor) takePicked() Batch {
 	}
 	n := int(sum.Count)
 	s.taken = len(s.picked.Refs) - rest + n
+	s.copies.skip(refs[:n])
 	switch {
 	case n == rest:
 		c.offset, s.picked.Next, s.taken = s.picked.Next, 0, 0
@@ -159,6 +177,9 @@ func (c *cursor) takePicked() Batch {
 		return c.take(changes, through)
 	}
 	c.sum, s.wantedBytes = c.sum.Plus(sum), s.wantedBytes+len(changes)
+	if len(of.slots) > 0 {
+		changes = of.ofSlots(c.buf[:0], refs[:n], c.req.Slots.Mask)
+	}
 	return c.moveTo(through, changes)
 }
 
@@ -169,7 +190,7 @@ func (c *cursor) measureShare() {
 		s.measuredFrom, s.wantedBytes = c.offset, 0
 	}
 	passed := int(c.offset - s.measuredFrom)
-	if passed < shareBlocks*c.shard.BlockBytes() {
+	if passed < shareBlocks*c.shard.BlockBytes() || !c.filtered {
 		return
 	}
 	s.broad = s.wantedBytes > passed/broadShare || s.broad && s.wantedBytes > passed/narrowShare
@@ -191,7 +212,8 @@ func Jittered(period time.Duration) time.Duration { return period - rand.N(perio
 // To get ahead of the log takes a pass over all the waiting changes, which a crowd cannot afford for so little.
 func (c *cursor) gainsLittle() bool {
 	s := &c.sieve
-	head, last := c.shard.Head(), s.polledHead
+	head, last, due := c.shard.Head(), s.polledHead, c.shard.Frontier()
 	s.polledHead = head
-	return s.following && head != last && c.resolved.Sub(head) < c.followerPollTime()-pollInterval
+	// A seal that is due may be waiting for a core, and would wait the longer if every reader did its work.
+	return s.following && (head != last || due > head) && c.resolved.Sub(max(head, due)) < c.followerPollTime()-pollInterval
 }

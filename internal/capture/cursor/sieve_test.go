@@ -142,14 +142,14 @@ func TestRoutesFindExactlyThoseThatWantAKey(t *testing.T) {
 	key := func() []byte { return fmt.Append(nil, rng.IntN(200))[:1] }
 	longKey := func() []byte { return fmt.Append(nil, rng.IntN(300)) }
 	var table routes
-	var all []*inbox
+	var all []*stream
 	for range 3000 {
 		if i := rng.IntN(120); i < len(all) {
 			table.remove(all[i].filter, all[i])
 			all = slices.Delete(all, i, i+1)
 		} else {
 			keys := []span.Set{{}, span.Prefixes(key(), longKey()), span.Only(span.Span{Start: longKey(), End: longKey()}), span.Only(span.Span{Start: longKey()})}
-			in := &inbox{filter: log.Filter{Keys: keys[rng.IntN(len(keys))]}}
+			in := &stream{filter: log.Filter{Keys: keys[rng.IntN(len(keys))]}}
 			if of := rng.Uint32N(5); of > 1 {
 				in.filter.Partition = change.Partition{Index: rng.Uint32N(of), Of: of}
 			}

@@ -114,6 +114,10 @@ func (s *Source) open(req Request) *cursor {
 		c.req.Partition = change.Partition{}
 	}
 	c.filtered = c.limited || c.req.Partition.Of > 1
+	if c.sieved = c.filtered || req.Slots != nil; c.sieved {
+		c.sieve.key, c.sieve.broad = streamKey(c.req), !c.filtered
+		c.sieve.twins = s.router.countTwin(c.sieve.key, 1)
+	}
 	if req.Order == ByKey {
 		c.early = newEarly(s)
 		s.countByKey(1)

@@ -338,6 +338,11 @@ func (r *reader) wanted(keys span.Set, from, until timestamp.TS) []change.Record
 	return slices.DeleteFunc(r.w.between(keys, from, until), func(c change.Record) bool { return !r.req.Partition.Contains(c.Key()) })
 }
 
+func (r *reader) owns(c change.Record) bool {
+	s := r.req.Slots
+	return s == nil || s.Mask&(1<<s.Part.SlotOf(c.Key())) != 0
+}
+
 func (r *reader) check(b Batch) {
 	limit := blockBytes
 	walk, plain := r.Cursor.(*cursor)
@@ -351,7 +356,7 @@ func (r *reader) check(b Batch) {
 		r.fatalf("a batch of %d bytes", len(b.Changes))
 	}
 	for c := range change.Block(bytes.Clone(b.Changes)).Records() {
-		if !r.req.Keys.Contains(c.Key()) || c.TS() > r.req.Until {
+		if !r.req.Keys.Contains(c.Key()) || !r.owns(c) || c.TS() > r.req.Until {
 			r.fatalf("%q at %s was not asked for", c.Key(), c.TS())
 		}
 		due := r.wanted(span.Only(span.Key(c.Key())), max(r.checkpoint, r.newest[string(c.Key())]), c.TS())
@@ -372,7 +377,7 @@ func (r *reader) check(b Batch) {
 	}
 	var sum change.Sum
 	for _, c := range r.wanted(r.req.Keys, r.checkpoint, b.Checkpoint) {
-		if r.got[string(c)] == nil {
+		if r.got[string(c)] == nil && r.owns(c) {
 			r.fatalf("checkpoint %s came without %q at %s", b.Checkpoint, c.Key(), c.TS())
 		}
 		delete(r.got, string(c))

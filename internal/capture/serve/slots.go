@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -24,8 +25,8 @@ func slotsOf(p *httpapi.Params) *pb.FeedSlots {
 	return slots
 }
 
-// A slotFilter keeps a worker's part of its group's feed. It is the last step before the reader, so the rest of the
-// feed is that of all the group's keys. Its histories then hold for any slots, whichever worker they go to.
+// A slotFilter keeps a worker's part of its group's feed. It is the last step before the reader, so the sums before
+// it are those of all the group's keys. Its histories then hold for any slots, whichever worker they go to.
 type slotFilter struct {
 	part *pb.KeyPart
 	done [pb.GroupSlots]timestamp.TS // Max for another worker's.
@@ -46,6 +47,20 @@ func newSlotFilter(slots *pb.FeedSlots) *slotFilter {
 		f.done[slot.GetIndex()] = timestamp.TS(slot.GetDone())
 	}
 	return f
+}
+
+// forCursor lets a cursor leave out other workers' changes at once.
+func (f *slotFilter) forCursor() *cursor.Slots {
+	if f == nil {
+		return nil
+	}
+	slots := &cursor.Slots{Part: f.part}
+	for i, done := range f.done {
+		if done != timestamp.Max {
+			slots.Mask |= 1 << i
+		}
+	}
+	return slots
 }
 
 // apply changes b, and its checkpoint in place. The blocks are valid until the next call.
