@@ -64,7 +64,8 @@ func (m *spansModel) step() string {
 	p, ts, isSink := m.promises[name], m.somePast(), name == "s"
 	switch event := m.dice.IntN(20); {
 	case event < 5 && p == nil: // A new name.
-		tables, ok := m.someTables(), false
+		var ok bool
+		tables := m.someTables()
 		p = &promise{tables: tables, needs: tables, from: ts}
 		switch {
 		case name == "g":
