@@ -114,7 +114,6 @@ func (l *connLimiter) drop(c *conn, why string) {
 type httpRequest struct {
 	parsed atomic.Bool
 	bytes  atomic.Int64 // Charged for its headers.
-	waited atomic.Int64 // For its turns.
 }
 
 // chargeHeaders takes the number of bytes that were just read.
@@ -135,7 +134,6 @@ func (c *conn) headersAccepted() {
 func (c *conn) requestEnded() {
 	c.charge(-c.request.bytes.Swap(0))
 	c.request.parsed.Store(false)
-	c.request.waited.Store(0)
 }
 
 // Holder returns a function that charges the caller in ctx for data that is kept while

@@ -42,6 +42,10 @@ func start(t testing.TB, cfg Config, services ...*grpc.ServiceDesc) *Node {
 	for _, service := range services {
 		n.GRPC.RegisterService(service, nil)
 	}
+	return serve(t, n)
+}
+
+func serve(t testing.TB, n *Node) *Node {
 	n.SetReady(true)
 	done := make(chan error)
 	go func() { done <- n.Serve(t.Context()) }()

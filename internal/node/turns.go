@@ -4,7 +4,7 @@ import (
 	"context"
 	"net"
 	"runtime"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
@@ -33,7 +33,10 @@ const (
 	anyFrameBytes, wakeBytes = 16, turnBytes / 2
 
 	// roundConns are accepted in a round. They may be peers', so they do not wait behind clients that are already in.
-	roundConns = 4
+	// In an overload more are, or each would wait in the kernel until its caller had given up and dialled again.
+	roundConns, roundConnsInOverload = 4, 32
+	// roundRefusals for each core are made on the porch. They cost about as much as two requests that are served.
+	roundRefusals = 16
 )
 
 // turns throttles the bytes that a node reads from its clients.
@@ -41,25 +44,35 @@ type turns struct {
 	allowance *throttle.Allowance
 	throttle  *throttle.Throttle
 	brief     *throttle.Throttle
+	porch     *throttle.Throttle
+	waiting   atomic.Int64 // For throttle.
 }
 
 func newTurns() *turns {
-	perRound := roundBytes * runtime.GOMAXPROCS(0)
+	cores := runtime.GOMAXPROCS(0)
+	perRound := roundBytes * cores
 	return &turns{
-		&throttle.Allowance{Rate: rate.NewLimiter(allowedBytesPerSecond, allowedBurstBytes), PerRound: perRound},
-		throttle.New(perRound, nil), throttle.New(perRound/briefShare, nil),
+		allowance: &throttle.Allowance{Rate: rate.NewLimiter(allowedBytesPerSecond, allowedBurstBytes), PerRound: perRound},
+		throttle:  throttle.New(perRound, nil), brief: throttle.New(perRound/briefShare, nil),
+		porch: throttle.New(roundRefusals*cores, nil),
 	}
 }
 
 // take follows the reading of up to turnBytes. It reports false if the node is stopping.
 // The caller must then drop what it has read, or a flood would keep the node from stopping.
 func (t *turns) take(serving context.Context, bytes int) bool {
-	line := t.throttle
-	if bytes <= briefBytes {
-		line = t.brief
+	if t.allowance.Allow(bytes) {
+		return true
+	} else if bytes <= briefBytes {
+		return t.brief.Wait(serving, bytes)
 	}
-	return t.allowance.Allow(bytes) || line.Wait(serving, bytes)
+	t.waiting.Add(1)
+	defer t.waiting.Add(-1)
+	return t.throttle.Wait(serving, bytes)
 }
+
+// line returns how many wait for a turn that is not brief.
+func (t *turns) line() int { return int(t.waiting.Load()) }
 
 // readInTurn is for a client's connection.
 func (c *conn) readInTurn(p []byte) (int, error) {
@@ -74,19 +87,7 @@ func (c *conn) readInTurn(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *conn) takeTurn(bytes int) bool {
-	began := time.Now()
-	defer func() { c.request.waited.Add(int64(time.Since(began))) }()
-	return c.limiter.turns.take(c.serving, bytes)
-}
-
-// Waited returns how long the HTTP request that ctx belongs to has waited for its turns. That is long only if the node is short of CPU.
-func Waited(ctx context.Context) time.Duration {
-	if c := connOf(ctx); c != nil {
-		return time.Duration(c.request.waited.Load())
-	}
-	return 0
-}
+func (c *conn) takeTurn(bytes int) bool { return c.limiter.turns.take(c.serving, bytes) }
 
 func (c *conn) countsFrames() bool { return c.intake != nil && !c.limiter.chargesMessages }
 

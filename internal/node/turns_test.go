@@ -182,7 +182,7 @@ func TestAFloodOfConnectionsLetsOtherGoroutinesRun(t *testing.T) {
 	n := &Node{listener: &listener, limiter: newConnLimiter(Limits{}), Log: slog.New(slog.DiscardHandler)}
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { n.accept(t.Context(), nil, nil) })
+	wg.Go(func() { n.accept(t.Context(), nil) })
 	for done := false; !done; runtime.Gosched() {
 		done = listener.left.Load() < 0
 		if accepted := listener.accepted.Swap(0); accepted > most {

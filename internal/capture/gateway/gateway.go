@@ -47,7 +47,6 @@ type Gateway struct {
 	leaderless              Leaderless
 
 	commits, reads *window.Window
-	backlog        backlog
 
 	connecting *semaphore.Weighted // Guards db.
 	db         *kv.DB
@@ -62,6 +61,7 @@ func New(n *node.Node, control []string, cluster func() uint64, history *backfil
 	}
 	n.HTTP.Route("POST /v1/txn", g.bounded(g.postTxn))
 	n.HTTP.Route("GET /v1/kv", g.bounded(g.getKV))
+	n.RefuseInOverload("POST /v1/txn", "GET /v1/kv")
 	return g
 }
 
@@ -83,9 +83,6 @@ func (g *Gateway) Close() {
 // bounded gives a handler its share of time and memory.
 func (g *Gateway) bounded(handle func(http.ResponseWriter, *http.Request, *place) error) func(http.ResponseWriter, *http.Request) error {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if g.backlog.refuses(node.Waited(r.Context()), time.Now()) {
-			return errOverloaded
-		}
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
 		r = r.WithContext(ctx)
@@ -182,15 +179,13 @@ func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request, at *place) err
 	return nil
 }
 
-var errOverloaded = httpapi.Unavailable("the cluster or this node is overloaded, so nothing was written; try again later")
-
 // refusal turns an error after which nothing has been written into an answer.
 func refusal(err error) error {
 	if _, ours := errors.AsType[*httpapi.Error](err); ours {
 		return err
 	}
 	if errors.Is(err, kv.ErrOverloaded) {
-		return errOverloaded
+		return node.ErrOverloaded
 	}
 	// TiKV's client has no type for an abort. One for the horizon is no fault of the request, whose next try gets a new timestamp.
 	if _, why, final := strings.Cut(err.Error(), "tikv aborts txn: "); final && !strings.Contains(why, "garbage-collection horizon") {
