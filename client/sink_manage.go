@@ -74,8 +74,12 @@ func (c *Client) DeleteSink(ctx context.Context, s SinkRecord) error {
 	return err
 }
 
-func (c *Client) manageSinks(ctx context.Context, name string, order pb.ManageSinksRequest_Order) (records SinkRecords, _ error) {
-	resp, err := call(ctx, c, pb.FeedClient.ManageSinks, &pb.ManageSinksRequest{Name: name, Order: order})
+func (c *Client) manageSinks(ctx context.Context, name string, order pb.ManageSinksRequest_Order) (SinkRecords, error) {
+	return c.askToManage(ctx, &pb.ManageSinksRequest{Name: name, Order: order})
+}
+
+func (c *Client) askToManage(ctx context.Context, req *pb.ManageSinksRequest) (records SinkRecords, _ error) {
+	resp, err := call(ctx, c, pb.FeedClient.ManageSinks, req)
 	if err != nil {
 		return records, orNoSinkOrders(err)
 	}

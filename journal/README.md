@@ -119,6 +119,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [what-readers-of-lakes-and-search-must-do](what-readers-of-lakes-and-search-must-do.md): the caveats that no sink can remove.
 - [kafka-durability](kafka-durability.md): refusing topics that can lose records, and what syncing costs.
 - [closing-a-period](closing-a-period.md): how a close avoided reading the whole table, and why it reads it again.
+- [reloading-a-table](reloading-a-table.md): slices between the changes, and rules that change at one moment, so that a restored ledger bills the same.
 - [closing-as-changes-arrive](closing-as-changes-arrive.md): lanes, seals and a pass in the background, and the verdicts that they share with a close that reads everything.
 - [receipts-for-closed-periods](receipts-for-closed-periods.md): what the cluster keeps of each close, and how it stays small.
 - [one-record-for-a-sink](one-record-for-a-sink.md): a sink's definition and pause in control, and what the record has yet to replace.

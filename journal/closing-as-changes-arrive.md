@@ -46,10 +46,12 @@ The earlier build was not run beside them. Its figures above are from another ma
 | | Result | Target |
 |---|---|---|
 | From the end of a period of 2 million changes to its close, at 97,000 changes a second, with a million rows | 8.0 s, of which 4.0 s were the sink's own lag | 10 s, at 10 million too |
+| The same for 10 million changes, at 79,000 a second, with 1.7 million rows | 2.5 s, of which 0.8 s were lag | 10 s |
+| From the start of eight partitions of a plain table with 20 million rows until they have caught up | 0.31 s | 5 s, at 100 million |
 | A backlog of 2.5 million changes: applied, and with its periods closed | 110,000 and 94,000 a second | 200,000 |
 | The same, once a small chunk is sent whenever the server is idle | 154,000 and 118,000 a second | 200,000, missed |
 
-A run with 10 million changes in the period ended early, because the stores were overloaded and its writers gave up. A run of `BenchmarkStart` with 100 million rows had not filled its table in the time allowed. **So neither of those is measured.**
+The start had its database in memory, beside another that was being filled. Two runs with 100 million rows had not filled their tables in 105 and 175 s, **so that size is not measured.**
 
 In the first backlog, PostgreSQL spent about 55 µs on writing a change, 23 on reading it back, and 11 on its seal. A tenth of the sink's sessions were waiting to extend a table, which PostgreSQL 16 is said to do better.
 A profile of the writing backend was flat, with JSON's lexer first at 9%. Writing is the limit, so 200,000 needs more workers, or a history that is cheaper to write. We tried neither.

@@ -176,6 +176,7 @@ func writeSink(w io.Writer, r client.SinkRecords) {
 	}
 	for _, table := range slices.Sorted(maps.Keys(s.Tables)) {
 		fmt.Fprintf(w, "\nTable %s: %s\n", table, s.Tables[table])
+		writeReloads(w, s, table)
 		for _, name := range slices.Sorted(maps.Keys(s.Columns)) {
 			if column, ok := strings.CutPrefix(name, table+"."); ok {
 				fmt.Fprintf(w, "  %s\t%s\n", column, s.Columns[name])

@@ -26,7 +26,7 @@ type fact func(s *site) (check func(next *site, lossless bool))
 
 // factsByRecord has a row for each of control's records. Those without a fact describe only the cluster's own nodes.
 var factsByRecord = map[string][]fact{
-	"sinks": {aDiscard, aLogsLength}, "sink-records": {anOrder, aReceipt, aPause}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
+	"sinks": {aDiscard, aLogsLength}, "sink-records": {anOrder, aReceipt, aPause, aReload}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
 	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil, "placement-orders": nil,
 }
 
@@ -138,6 +138,22 @@ func aPause(s *site) func(*site, bool) {
 		}
 		if kept, err := next.feed.ResumeSink(s.t.Context(), as.Name); err != nil || len(kept.Sinks) > 0 && kept.Sinks[0].Paused != 0 {
 			s.t.Errorf("the new cluster does not resume the sink: %v, %v", kept, err)
+		}
+	}
+}
+
+func aReload(s *site) func(*site, bool) {
+	as, at := client.SinkReport{Name: "reloaded", Destination: "reloaded"}, s.now()
+	s.report(as)
+	given, err := s.feed.ReloadSink(s.t.Context(), as.Name, client.SinkReload{Table: "invoices", Rules: new("omit value.phone")})
+	must(s.t, err)
+	order := given.Sinks[0].Reloads[0]
+	order.At = at
+	_, err = s.feed.SinkReloads(s.t.Context(), as, []client.SinkReload{order})
+	must(s.t, err)
+	return func(next *site, _ bool) {
+		if kept, err := next.feed.SinkReloads(s.t.Context(), as, nil); err != nil || len(kept) != 1 || kept[0].Ordered != order.Ordered || kept[0].At != at {
+			s.t.Errorf("the new cluster has the orders %v (%v), want %v", kept, err, order)
 		}
 	}
 }

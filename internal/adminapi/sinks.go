@@ -17,6 +17,8 @@ type SinkRecord struct {
 	// Discards is the number of versions that it has given up. LastReceipt is the last timestamp of the last period that has a receipt.
 	Discards    int          `json:"discards"`
 	LastReceipt timestamp.TS `json:"last_receipt,omitempty"`
+	// Reloads are its orders to reload or retire a table, oldest first.
+	Reloads []SinkReload `json:"reloads,omitempty"`
 
 	Partitions []Sink     `json:"partitions"`
 	Consumers  []Consumer `json:"consumers"`

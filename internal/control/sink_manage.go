@@ -22,7 +22,7 @@ func (s service) AttendSink(ctx context.Context, req *pb.AttendSinkRequest) (*pb
 	if err != nil {
 		return nil, err
 	}
-	now, err := s.beginSinkRecords(ctx, pb.CheckConsumerName(req.Run.GetName()))
+	now, err := s.beginSinkRecords(ctx, req.Check())
 	if err != nil {
 		return nil, err
 	}
@@ -33,6 +33,9 @@ func (s service) AttendSink(ctx context.Context, req *pb.AttendSinkRequest) (*pb
 			}
 		})
 	}
+	if len(req.Reloads) > 0 && err == nil && !s.hasPassedOnSinks() {
+		err = s.updateSinkRecords(ctx, func(r *pb.SinkRecords) { sinks.NoteReloads(r, s.sinks.Local(), req) })
+	}
 	if err != nil {
 		return nil, unavailable(err)
 	}
@@ -40,7 +43,7 @@ func (s service) AttendSink(ctx context.Context, req *pb.AttendSinkRequest) (*pb
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return &pb.AttendSinkResponse{Paused: sinks.PausedAt(r, req.Run.Name)}, nil
+	return &pb.AttendSinkResponse{Paused: sinks.PausedAt(r, req.Run.Name), Reloads: sinks.Reloads(r, req.Run.Name)}, nil
 }
 
 func (s service) ManageSinks(ctx context.Context, req *pb.ManageSinksRequest) (*pb.ManageSinksResponse, error) {

@@ -133,6 +133,10 @@ type job struct {
 	settings string // As in Progress.
 	patience patience
 	repeats  bool // Whether it has found discards to repeat. Only the runner's goroutine uses it.
+
+	// These are a connection's, and only the runner's goroutine uses them.
+	orders reloadOrders
+	active map[*tables.Table]*activeReload
 }
 
 func newJob(cfg Config, needs Needs) *job {
@@ -187,7 +191,7 @@ func (j *job) options(p Progress) client.Options {
 
 // changeOptions asks the feed for the changes above p's checkpoint.
 func (j *job) changeOptions(p Progress) client.Options {
-	o := client.Options{From: new(p.Checkpoint), History: p.History, Until: j.cfg.Until, Keys: j.cfg.Keys, Before: j.readsBefore(), Consumer: j.cfg.Consumer(), Sink: true}
+	o := client.Options{From: new(p.Checkpoint), History: p.History, Until: j.cfg.Until, Keys: j.cfg.Keys, Before: j.readsBefore() || p.ReloadsAny(), Consumer: j.cfg.Consumer(), Sink: true}
 	if o.Confirmed = j.needs.Confirmed; j.needs.KeyOrder {
 		o.Order = client.KeyOrder
 	}

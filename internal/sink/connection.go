@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -17,6 +18,9 @@ type commitFunc func(ctx context.Context, w Writer, p Progress) (Progress, error
 // copy lasts as long as one connection to the destination.
 func (r *runner) copy(ctx context.Context) error {
 	if err := r.partitions.connecting(ctx); err != nil {
+		return err
+	}
+	if err := r.reloads.connecting(ctx); err != nil {
 		return err
 	}
 	acknowledged, err := r.losses.acknowledged(ctx)
@@ -63,7 +67,7 @@ func (r *runner) copy(ctx context.Context) error {
 	if p, err = r.prepareTables(ctx, w, p); err != nil {
 		return err
 	}
-	if err := r.leftovers.list(ctx, w, p); err != nil {
+	if err := cmp.Or(r.activate(p), r.leftovers.list(ctx, w, p)); err != nil {
 		return err
 	}
 	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
@@ -96,7 +100,9 @@ func (r *runner) open(ctx context.Context) (w Writer, _ Progress, _ error) {
 		CheckSibling: r.partitions.checkSibling,
 		Schema:       r.schema,
 		DeadLetters:  r.cfg.DeadLetters,
-		Resend:       r.loads.resends(),
+		Resend:       slices.Concat(r.loads.resends(), r.reloads.mends()),
+		Reloads:      r.reloads.plan,
+		HasLetter:    func(key []byte) bool { return len(r.deadLetters.letters.of(Escaped(key))) > 0 },
 		Refuse:       func(c client.Change, reason error) error { return r.deadLetters.refuse(ctx, w, c, reason) },
 		Unwanted:     r.discards.orders.versions,
 		Announce:     func(ctx context.Context, length uint64) error { return r.numbers.announce(ctx, w, length) },
@@ -234,6 +240,9 @@ func (r *runner) copyChanges(ctx context.Context, w Writer, p Progress) (err err
 	if p, err = r.deadLetters.replay(ctx, w, p, r.commit); err != nil {
 		return err
 	}
+	if p, err = r.pumpReloads(ctx, w, p); err != nil {
+		return err
+	}
 	if p, err = r.pumpChanges(ctx, w, p, r.cfg.Until); err != nil {
 		return err
 	}
@@ -250,6 +259,9 @@ func (r *runner) pumpChanges(ctx context.Context, w Writer, p Progress, until *c
 		s := stretch{Options: r.changeOptions(p), early: early}
 		if s.Until = until; early.until != nil && (until == nil || *early.until < *until) {
 			s.Until = early.until
+		}
+		if s.Until, err = r.stopForRules(p, s.Until); err != nil {
+			return p, err
 		}
 		if p, err = r.pump(ctx, w, p, s); err != nil || s.Until == until {
 			return p, err
@@ -278,7 +290,7 @@ func (r *runner) firstProgress(ctx context.Context) (Progress, error) {
 	if err := r.partitions.checkAllPresent(ctx); err != nil {
 		return Progress{}, err
 	}
-	p := Progress{Version: ProgressVersion, Settings: r.settings, Destination: rand.Text(), Start: start, Checkpoint: start, KnowsLosses: true}
+	p := Progress{Version: ProgressVersion, Settings: r.settings, Destination: rand.Text(), Start: start, Checkpoint: start, KnowsLosses: true, OrdersFrom: r.owner.started}
 	trial, err := r.source.read(ctx, r.options(p))
 	if err != nil {
 		return Progress{}, err

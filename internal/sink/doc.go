@@ -14,8 +14,8 @@
 // Nothing is skipped silently. A change that the destination refuses ends the
 // sink, or becomes a dead letter in the same commit that passes it.
 //
-// What has been answered stays answered. A tables file may only grow, and one
-// that does not is refused before anything is written. See Schema.
+// What has been answered stays answered. A tables file may only grow, unless an admin
+// has ordered a reload, and any other is refused before anything is written. See Schema and reload.go.
 //
 // # The parts
 //

@@ -35,7 +35,11 @@ func (s *partitions) chooseHashes(own Progress) error {
 
 func (p Progress) mayHaveHashes(t *tables.Table) bool {
 	_, begun := p.Prefixes[t.Name]
-	return begun && t.Hashes() && !slices.Contains(p.Unproved, t.Name)
+	settings := p.Tables[t.Name]
+	if was := p.Reloads[t.Name].Was; was != "" && p.Sweeps[t.Name].Order != p.Reloads[t.Name].Order { // Another partition may have stored the new rules for this one.
+		settings = was
+	}
+	return begun && t.Hashes() && (settings == "" || tables.HasHashes(settings)) && !slices.Contains(p.Unproved, t.Name)
 }
 
 // withHashes returns p with the form of its hashes recorded.

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -50,12 +51,36 @@ func (ld *loads) checkOrdered(w Writer, p Progress) error {
 	return ld.checkResendable(p, fills)
 }
 
+// takeOrders returns the Reloads that p is to have. A Reconciler takes them in its Backfill instead.
+func (ld *loads) takeOrders(ctx context.Context, w Writer, p Progress) (map[string]Reload, error) {
+	if ld.needs.SharedSchema {
+		return p.Reloads, nil
+	}
+	due, err := ld.planReloads(ld.orders, []Progress{p})
+	if err = cmp.Or(err, ld.checkResends(p, ld.resends(), due)); err != nil {
+		return nil, err
+	}
+	for table, r := range due {
+		if ld.needs.KeyOrder && r.Was != "" {
+			if r.Fenced, err = ld.source.Now(ctx); err != nil {
+				return nil, Fatal(err)
+			}
+			due[table] = r
+		}
+	}
+	return laterReloads(p.Reloads, due), nil
+}
+
 // adoptSchema stores this instance's tables file as the sink's, with the loads that it calls for. A Backfiller first
 // gives the rows that it already has the file's new columns.
 func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit commitFunc) (_ Progress, err error) {
 	resend := ld.resends()
 	b, fills := w.(Backfiller)
 	if err := ld.checkResendable(p, fills); err != nil {
+		return p, err
+	}
+	reloads, err := ld.takeOrders(ctx, w, p)
+	if err != nil {
 		return p, err
 	}
 	if fills {
@@ -76,6 +101,10 @@ func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit c
 		})
 	}
 	next := ld.withPrefixes(ld.reloadAfterDrop(p, ld.inherit(p, p.adopt(ld.schema, fills, resend))))
+	if rc, ok := w.(Reconciler); ok {
+		reloads = rc.Reloads()
+	}
+	next.Reloads = reloads
 	next.Retired = slices.Concat(p.Retired, p.retiring(ld.dropping(p)...))
 	if err == nil && slices.ContainsFunc(next.Loads, func(l Load) bool { return l.Again }) && len(next.Loads) > len(p.Loads) {
 		// A load that can never be done must not be stored, since its table has no answers until it is.
@@ -88,7 +117,7 @@ func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit c
 	}
 	// The next connection is not told of resend, so what the destination has excused for it must be stored, even if it adds no load.
 	edits := !next.Equal(p.Schema) || next.Fingerprint != p.Fingerprint
-	if err == nil && (edits || !maps.Equal(next.Since, p.Since) || len(next.Loads) > len(p.Loads) || len(resend) > 0) {
+	if err == nil && (edits || !maps.Equal(next.Reloads, p.Reloads) || !maps.Equal(next.Since, p.Since) || len(next.Loads) > len(p.Loads) || len(resend) > 0) {
 		p, err = commit(ctx, w, next)
 	}
 	ld.adopted = ld.adopted || err == nil

@@ -139,7 +139,7 @@ func (ld *loads) checkResendable(p Progress, fills bool) error {
 		if resends(p.adopt(ld.schema, fills, ld.resends()), table) > resends(p, table) {
 			return Fatal(fmt.Errorf("the table %s cannot be sent again, because this sink has accepted a loss of ranges, or an earlier release may have: the store's rows may differ from "+
 				"those that the destination has recorded. No row has been changed. Start the sink without --resend and with its earlier tables file, and it goes on. "+
-				"To mend rows, restore the destination from a backup; to have other columns or the store's rows, start a sink with a new --name and destination", table))
+				"`rangefeed sink reload NAME %[1]s` then gives it the store's rows, after which it can be sent again", table))
 		}
 	}
 	return nil

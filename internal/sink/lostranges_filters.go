@@ -42,8 +42,9 @@ type leftovers struct {
 }
 
 // filtersBlindly reports whether the store's previous values no longer tell which of a table's rows the destination has.
-func (p Progress) filtersBlindly(t *tables.Table) bool {
-	return t.Filters() && slices.Contains(p.Outlived, t.Name)
+func (j *job) filtersBlindly(p Progress, t *tables.Table) bool {
+	isMixed := j.needs.KeyOrder && p.Reloading(t.Name) && p.Reloads[t.Name].Was != ""
+	return t.Filters() && !p.HasRetired(t.Name) && (isMixed || slices.Contains(p.Outlived, t.Name))
 }
 
 const (
@@ -55,7 +56,7 @@ const (
 func (l *leftovers) list(ctx context.Context, w Writer, p Progress) error {
 	l.seeds, l.listed, l.whole = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, map[[2]uint64]struct{}{}, map[string]bool{}
 	for _, t := range l.needs.Tables.Tables {
-		if !p.filtersBlindly(t) {
+		if !l.filtersBlindly(p, t) {
 			continue
 		}
 		switch w := w.(type) {
@@ -96,20 +97,20 @@ func (l *leftovers) hash(key []byte) [2]uint64 {
 // find is given each batch of the feed. Among the changes that a filter would leave out, it returns the keys that the
 // destination has a row or a dead letter of.
 func (l *leftovers) find(ctx context.Context, w Writer, p Progress, changes []client.Change) (map[string]bool, error) {
-	if len(p.Outlived) == 0 {
+	if len(p.Outlived) == 0 && len(l.active) == 0 {
 		return nil, nil
 	}
 	hidden, found := map[*tables.Table][]client.Change{}, map[string]bool{}
 	for _, c := range changes {
 		t := l.needs.Tables.Lookup(c.Key)
-		if c.Row || !p.filtersBlindly(t) {
+		if c.Row || !l.filtersBlindly(p, t) {
 			continue
 		}
 		hash := l.hash(c.Key)
 		if _, listed := l.listed[hash]; listed {
 			found[string(c.Key)] = true
 			delete(l.listed, hash)
-		} else if _, visible := viewOf(t, c); !visible {
+		} else if _, visible := viewOf(l.rulesFor(c), c); !visible {
 			hidden[t] = append(hidden[t], c)
 		}
 	}

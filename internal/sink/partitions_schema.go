@@ -90,6 +90,11 @@ func (s *partitions) checkSettings(stored Progress, mayCorrect bool) error {
 		return Fatal(fmt.Errorf("the destination was loaded with [%s], not [%s]; use the old settings, or load a new destination", stored.Settings, s.settings))
 	}
 	stored.Tables = maps.Clone(stored.Tables)
+	for table, settings := range s.schema.Tables {
+		if s.orders.permit(stored, table, settings) {
+			stored.Tables[table] = settings
+		}
+	}
 	for _, table := range stored.Unproved { // It has sent no value, so its rules can still be corrected.
 		if slices.Contains(stored.Corrected, s.schema.Tables[table]) && !slices.Contains(s.cfg.Resend, table) {
 			return Fatal(fmt.Errorf("the table %s has been corrected from [%s] to [%s]; %s; to go back, start each partition once with --resend %[1]s",
@@ -114,7 +119,7 @@ func (s *partitions) checkSettings(stored Progress, mayCorrect bool) error {
 	err := s.schema.checkEdit(stored.Schema, func(table string) bool {
 		if slices.Contains(s.cfg.Drop, table) { // No period has counted a change of such a table.
 			uncounted := stored.Unused(table) || s.needs.FollowerSuffix == "" && stored.Unanswered(table)
-			return uncounted || slices.Contains(stored.Blank, table) || slices.Contains(stored.Empty, table) || s.putOffDrop(table)
+			return uncounted || s.mayDropRetired(stored, table) || slices.Contains(stored.Blank, table) || slices.Contains(stored.Empty, table) || s.putOffDrop(table)
 		}
 		// An instance that is only connecting again has no edit to make. If it took back
 		// one that another partition has just made, the two would take turns for ever. Nor need a standby's file be the newer.

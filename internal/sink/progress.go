@@ -84,6 +84,10 @@ type Progress struct {
 	// Retired has what was read for the tables that have been dropped. The changes that their filters left out have been counted.
 	Retired []Coverage `json:"retired,omitempty"`
 
+	// Sweeps says how far this partition has carried out the Schema's Reloads. An order up to OrdersFrom was for an earlier destination.
+	Sweeps     map[string]Sweep `json:"sweeps,omitempty"`
+	OrdersFrom client.Timestamp `json:"orders_from,omitempty"`
+
 	// Start is where the sink's changes begin, exclusive.
 	Start client.Timestamp `json:"start"`
 	// Checkpoint says that the destination holds all changes at or below it,
@@ -119,7 +123,12 @@ type Progress struct {
 // such a change all the same, it is a dead letter that is being replayed.
 // The tables that have no load are at the checkpoint even while others are loaded.
 func (p Progress) Covers(set *tables.Set, c client.Change) bool {
-	return c.TS <= p.Checkpoint && (!p.Loading || !p.awaitsLoad(set.Lookup(c.Key)))
+	if c.TS > p.Checkpoint {
+		return false
+	}
+	t := set.Lookup(c.Key)
+	isReloads := t != nil && c.TS == p.Reloads[t.Name].At+1 && p.Reloading(t.Name)
+	return !isReloads && (!p.Loading || !p.awaitsLoad(t))
 }
 
 // awaitsLoad reports whether a table is in one of the loads. It may be nil.

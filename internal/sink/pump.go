@@ -52,11 +52,8 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 		if err != nil && !ended {
 			return p, Fatal(err)
 		}
-		if r.reporter.isSuperseded() {
-			return p, errSuperseded
-		}
-		if r.attendant.paused.Load() {
-			return p, errPaused
+		if err := r.interruption(); err != nil {
+			return p, err
 		}
 		r.reporter.noteWait(awaitsWrite)
 		if s.Snapshot {
@@ -78,7 +75,11 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 		if err != nil {
 			return p, err
 		}
-		changes = r.withhold(changes, w, r.deadLetters.letters, leftovers)
+		reloaded, err := r.precede(ctx, w, changes, leftovers)
+		if err != nil {
+			return p, err
+		}
+		changes = slices.Insert(r.withhold(changes, w, r.deadLetters.letters, leftovers), 0, reloaded...)
 		if s.Snapshot && p.loadsOnlySome() { // Tables may share a prefix.
 			changes = slices.DeleteFunc(changes, func(c client.Change) bool {
 				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)
@@ -125,6 +126,19 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 			return cut.next, nil
 		}
 	}
+}
+
+// interruption returns the reason to end this connection, if there is one.
+func (r *runner) interruption() error {
+	switch {
+	case r.reporter.isSuperseded():
+		return errSuperseded
+	case r.attendant.paused.Load():
+		return errPaused
+	case r.reloads.isDue.Load():
+		return errOrdered
+	}
+	return nil
 }
 
 // nextBefore returns an empty batch if none comes by the deadline, unless that is zero.

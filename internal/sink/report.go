@@ -40,8 +40,8 @@ type reporter struct {
 	supersededIn string
 	rate         rate
 	// awaited is what the runner has been in a call to since awaitedSince. Check says how far a Checker is.
-	awaited, check string
-	awaitedSince   time.Time
+	awaited, check, reload string
+	awaitedSince           time.Time
 }
 
 func newReporter(feed Feed, cfg Config, needs Needs, process string) *reporter {
@@ -110,6 +110,12 @@ func (r *reporter) noteCheck(progress string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.check = progress
+}
+
+func (r *reporter) noteReload(progress string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reload = progress
 }
 
 func (r *reporter) noteLength(length uint64) {
@@ -300,7 +306,7 @@ func (r *reporter) next() client.SinkReport {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Sequence++
-	r.report.Activity = r.check
+	r.report.Activity = cmp.Or(r.reload, r.check)
 	if waited := time.Since(r.awaitedSince); r.awaited != "" && waited >= longWait {
 		r.report.Activity = fmt.Sprintf("waiting %s for %s", waited.Round(time.Second), r.awaited)
 	}

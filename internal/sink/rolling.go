@@ -86,7 +86,7 @@ func (p Progress) loadHasPassed(key []byte) bool {
 
 // withRequirements returns p with the names that its own fields call for in Requires.
 func (p Progress) withRequirements() Progress {
-	if p.Requires = except(p.Requires, []string{rollingLoads, lostRanges, withheldStrays}); p.LoadPlace != nil {
+	if p.Requires = except(p.Requires, []string{rollingLoads, lostRanges, withheldStrays, reloadsFeature}); p.LoadPlace != nil {
 		p.Requires = append(p.Requires, rollingLoads)
 	}
 	if len(p.Outlived) > 0 {
@@ -95,6 +95,7 @@ func (p Progress) withRequirements() Progress {
 	if len(p.Withheld) > 0 {
 		p.Requires = append(p.Requires, withheldStrays)
 	}
+	p.Requires = append(p.Requires, p.Requirements()...)
 	return p
 }
 

@@ -30,6 +30,8 @@ type Schema struct {
 	Withheld []Escaped `json:"withheld,omitempty"`
 	// Fingerprint is the secret's, if a table has ever withheld anything. It is stored before anything is sealed with that secret.
 	Fingerprint string `json:"secret_fingerprint,omitempty"`
+	// Reloads has the last order that each table has taken. Only such an order can change a table's rules.
+	Reloads map[string]Reload `json:"reloads,omitempty"`
 }
 
 // SchemaOf describes a file, given what the destination calls each table.
@@ -55,7 +57,7 @@ func (s Schema) After(stored Schema) Schema {
 	s.Corrected = slices.Concat(stored.Corrected, s.Corrected, s.corrects(stored))
 	s.Corrected = except(slices.Compact(slices.Sorted(slices.Values(s.Corrected))), slices.Concat(slices.Collect(maps.Values(s.Tables)), s.meanings()))
 	s.Fingerprint = cmp.Or(s.Fingerprint, stored.Fingerprint) // What a dropped table has had sealed outlasts it.
-	s.Withheld = slices.Concat(stored.Withheld, s.Withheld)
+	s.Withheld, s.Reloads = slices.Concat(stored.Withheld, s.Withheld), laterReloads(s.Reloads, stored.Reloads)
 	for table, settings := range stored.Tables {
 		if prefix, withholds := tables.WithheldPrefix(settings); withholds && !s.has(table) {
 			s.Withheld = append(s.Withheld, Escaped(prefix))
@@ -107,7 +109,9 @@ func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) err
 		case is == "" && unanswered(table) && slices.Contains(s.Dropped, table):
 		case is == "":
 			return fmt.Errorf("the destination has the table %s [%s], which this sink lacks and would leave stale; %s; "+
-				"otherwise put it back; %s", table, was, olderFile, DropRemedy(table))
+				"otherwise put it back, and stop its changes with `rangefeed sink retire`; %s", table, was, olderFile, DropRemedy(table))
+		case is != was && tables.WithoutRules(is) == tables.WithoutRules(was) && tables.RulesOf(is) != tables.RulesOf(was):
+			return fmt.Errorf("the table %s was loaded with [%s], not [%s]; %s; to change its rules, first run `rangefeed sink reload NAME %[1]s --tables FILE`", table, was, is, olderFile)
 		case is != was:
 			return fmt.Errorf("the table %s was loaded with [%s], not [%s]; %s; otherwise use the old settings, or load a new destination; %s",
 				table, was, is, olderFile, DropRemedy(table))
@@ -297,7 +301,7 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 		}
 		pending := slices.ContainsFunc(ahead, func(l Load) bool { return l.sends(table) })
 		reshaped := len(adds) > 0 || !fills && s.Columns.Lacks(p.Columns, table)
-		if reshaped && p.hasRows(table) || slices.Contains(resend, table) && !pending {
+		if reshaped && p.hasRows(table) && !p.HasRetired(table) || slices.Contains(resend, table) && !pending {
 			again.Tables, again.Adds = append(again.Tables, table), append(again.Adds, adds...)
 			again.Spare = again.Spare && !reshaped && !slices.Contains(p.Unloaded, table) && !slices.Contains(p.Unswept, table)
 		}

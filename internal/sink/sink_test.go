@@ -53,6 +53,10 @@ func (*scriptedFeed) SinkReceipts(context.Context, client.SinkReport, client.Tim
 	return client.SinkReceipts{}, client.ErrNoSinkOrders
 }
 
+func (*scriptedFeed) SinkReloads(context.Context, client.SinkReport, []client.SinkReload) ([]client.SinkReload, error) {
+	return nil, nil
+}
+
 func (*scriptedFeed) AttendSink(context.Context, client.SinkReport, *client.SinkDefinition) (bool, error) {
 	return false, nil
 }

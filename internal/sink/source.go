@@ -27,6 +27,7 @@ type Feed interface {
 	SinkOrders(ctx context.Context, r client.SinkOrdersRequest) (client.SinkOrders, error)
 	SinkReceipts(ctx context.Context, as client.SinkReport, after client.Timestamp, add []client.SinkReceipt) (client.SinkReceipts, error)
 	AttendSink(ctx context.Context, as client.SinkReport, definition *client.SinkDefinition) (paused bool, _ error)
+	SinkReloads(ctx context.Context, as client.SinkReport, some []client.SinkReload) ([]client.SinkReload, error)
 	ReportSink(ctx context.Context, r client.SinkReport) error
 }
 

@@ -13,7 +13,7 @@ import (
 
 // isKnown reports whether this build can go on from p.
 func (p Progress) isKnown() bool {
-	return (p.Version == ProgressVersion || p.Version == earlierVersion) && len(except(p.Requires, []string{sealedLoads, rollingLoads, lostRanges, canonicalHashes, withheldStrays})) == 0
+	return (p.Version == ProgressVersion || p.Version == earlierVersion) && len(except(p.Requires, []string{sealedLoads, rollingLoads, lostRanges, canonicalHashes, withheldStrays, reloadsFeature})) == 0
 }
 
 // upgrade converts progress of the earlier format to this one. Once that is stored, the earlier build refuses the

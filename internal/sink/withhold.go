@@ -52,14 +52,15 @@ func (s *partitions) withholdDropped(own Progress) error {
 // A row that stops matching its table's filter is deleted, and one that begins to match is new.
 // Leftovers are the keys that the destination has whatever their previous values say.
 func (j *job) withhold(changes []client.Change, w Writer, letters *letterSet, leftovers map[string]bool) []client.Change {
-	if !j.needs.Tables.Withholds() {
+	if !j.needs.Tables.Withholds() && len(j.active) == 0 {
 		return changes
 	}
 	audited, isAudited := w.(Audited)
 	shown := changes[:0]
 	for _, c := range changes {
-		view, visible := viewOf(j.needs.Tables.Lookup(c.Key), c)
-		if !c.Row && leftovers[string(c.Key)] {
+		t := j.rulesFor(c)
+		view, visible := viewOf(t, c)
+		if t != nil && !c.Row && leftovers[string(c.Key)] {
 			visible = true
 			delete(leftovers, string(c.Key))
 		}
@@ -68,7 +69,7 @@ func (j *job) withhold(changes []client.Change, w Writer, letters *letterSet, le
 		}
 		if visible {
 			shown = append(shown, view)
-		} else if c.Row {
+		} else if c.Row && t != nil {
 			leaveOut(c, w, letters)
 		}
 		if isAudited && !c.Row {
@@ -82,7 +83,11 @@ func (j *job) withhold(changes []client.Change, w Writer, letters *letterSet, le
 	return shown
 }
 
+// viewOf takes nil for a table that has been retired.
 func viewOf(t *tables.Table, c client.Change) (_ client.Change, visible bool) {
+	if t == nil {
+		return c, false
+	}
 	if c.Before != nil {
 		c.Before = t.View(c.Key, c.Before)
 	}

@@ -32,21 +32,24 @@ const (
 	ManageSinksRequest_ORDER_RESUME      ManageSinksRequest_Order = 2
 	// Drop the pause and the definition.
 	ManageSinksRequest_ORDER_FORGET ManageSinksRequest_Order = 3
+	ManageSinksRequest_ORDER_RELOAD ManageSinksRequest_Order = 20
 )
 
 // Enum value maps for ManageSinksRequest_Order.
 var (
 	ManageSinksRequest_Order_name = map[int32]string{
-		0: "ORDER_UNSPECIFIED",
-		1: "ORDER_PAUSE",
-		2: "ORDER_RESUME",
-		3: "ORDER_FORGET",
+		0:  "ORDER_UNSPECIFIED",
+		1:  "ORDER_PAUSE",
+		2:  "ORDER_RESUME",
+		3:  "ORDER_FORGET",
+		20: "ORDER_RELOAD",
 	}
 	ManageSinksRequest_Order_value = map[string]int32{
 		"ORDER_UNSPECIFIED": 0,
 		"ORDER_PAUSE":       1,
 		"ORDER_RESUME":      2,
 		"ORDER_FORGET":      3,
+		"ORDER_RELOAD":      20,
 	}
 )
 
@@ -74,7 +77,7 @@ func (x ManageSinksRequest_Order) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ManageSinksRequest_Order.Descriptor instead.
 func (ManageSinksRequest_Order) EnumDescriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{20, 0}
+	return file_sink_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // A SinkReport is one sink process's state. A running sink sends one every few
@@ -1329,9 +1332,11 @@ type SinkRecord struct {
 	// When an admin paused it, or 0.
 	Paused uint64 `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`
 	// What its latest owner runs with, how many definitions it has had, and when it got this one.
-	Definition    *SinkDefinition `protobuf:"bytes,5,opt,name=definition,proto3" json:"definition,omitempty"`
-	Revision      uint64          `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
-	Defined       uint64          `protobuf:"varint,7,opt,name=defined,proto3" json:"defined,omitempty"`
+	Definition *SinkDefinition `protobuf:"bytes,5,opt,name=definition,proto3" json:"definition,omitempty"`
+	Revision   uint64          `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Defined    uint64          `protobuf:"varint,7,opt,name=defined,proto3" json:"defined,omitempty"`
+	// Oldest first.
+	Reloads       []*SinkReload `protobuf:"bytes,20,rep,name=reloads,proto3" json:"reloads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1420,110 @@ func (x *SinkRecord) GetDefined() uint64 {
 	return 0
 }
 
+func (x *SinkRecord) GetReloads() []*SinkReload {
+	if x != nil {
+		return x.Reloads
+	}
+	return nil
+}
+
+// A SinkReload is an admin's order to reload or to retire one table.
+type SinkReload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A timestamp, which control sets.
+	Ordered uint64 `protobuf:"varint,1,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Table   string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Prefix  []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// What the table is to withhold from now on.
+	Rules  *string `protobuf:"bytes,4,opt,name=rules,proto3,oneof" json:"rules,omitempty"`
+	Retire bool    `protobuf:"varint,5,opt,name=retire,proto3" json:"retire,omitempty"`
+	// The timestamp after which a ledger has the order's effects. A restored one must use the same.
+	At uint64 `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
+	// The partitions that have carried it out.
+	FinishedBy    []uint32 `protobuf:"varint,7,rep,packed,name=finished_by,json=finishedBy,proto3" json:"finished_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkReload) Reset() {
+	*x = SinkReload{}
+	mi := &file_sink_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkReload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkReload) ProtoMessage() {}
+
+func (x *SinkReload) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkReload.ProtoReflect.Descriptor instead.
+func (*SinkReload) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SinkReload) GetOrdered() uint64 {
+	if x != nil {
+		return x.Ordered
+	}
+	return 0
+}
+
+func (x *SinkReload) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SinkReload) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *SinkReload) GetRules() string {
+	if x != nil && x.Rules != nil {
+		return *x.Rules
+	}
+	return ""
+}
+
+func (x *SinkReload) GetRetire() bool {
+	if x != nil {
+		return x.Retire
+	}
+	return false
+}
+
+func (x *SinkReload) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *SinkReload) GetFinishedBy() []uint32 {
+	if x != nil {
+		return x.FinishedBy
+	}
+	return nil
+}
+
 // A SinkDefinition is for people to read. It has no password or key.
 type SinkDefinition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1429,7 +1538,7 @@ type SinkDefinition struct {
 
 func (x *SinkDefinition) Reset() {
 	*x = SinkDefinition{}
-	mi := &file_sink_proto_msgTypes[17]
+	mi := &file_sink_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1550,7 @@ func (x *SinkDefinition) String() string {
 func (*SinkDefinition) ProtoMessage() {}
 
 func (x *SinkDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[17]
+	mi := &file_sink_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1563,7 @@ func (x *SinkDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkDefinition.ProtoReflect.Descriptor instead.
 func (*SinkDefinition) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{17}
+	return file_sink_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SinkDefinition) GetSettings() string {
@@ -1483,14 +1592,16 @@ type AttendSinkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *SinkRun               `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Kept if the run is the latest owner's.
-	Definition    *SinkDefinition `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	Definition *SinkDefinition `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	// Likewise their at, unless they have one, and their finished_by.
+	Reloads       []*SinkReload `protobuf:"bytes,20,rep,name=reloads,proto3" json:"reloads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttendSinkRequest) Reset() {
 	*x = AttendSinkRequest{}
-	mi := &file_sink_proto_msgTypes[18]
+	mi := &file_sink_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1613,7 @@ func (x *AttendSinkRequest) String() string {
 func (*AttendSinkRequest) ProtoMessage() {}
 
 func (x *AttendSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[18]
+	mi := &file_sink_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1626,7 @@ func (x *AttendSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendSinkRequest.ProtoReflect.Descriptor instead.
 func (*AttendSinkRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{18}
+	return file_sink_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AttendSinkRequest) GetRun() *SinkRun {
@@ -1532,17 +1643,25 @@ func (x *AttendSinkRequest) GetDefinition() *SinkDefinition {
 	return nil
 }
 
+func (x *AttendSinkRequest) GetReloads() []*SinkReload {
+	if x != nil {
+		return x.Reloads
+	}
+	return nil
+}
+
 type AttendSinkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SinkRecord.
-	Paused        uint64 `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
+	Paused        uint64        `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
+	Reloads       []*SinkReload `protobuf:"bytes,20,rep,name=reloads,proto3" json:"reloads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttendSinkResponse) Reset() {
 	*x = AttendSinkResponse{}
-	mi := &file_sink_proto_msgTypes[19]
+	mi := &file_sink_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1673,7 @@ func (x *AttendSinkResponse) String() string {
 func (*AttendSinkResponse) ProtoMessage() {}
 
 func (x *AttendSinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[19]
+	mi := &file_sink_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1686,7 @@ func (x *AttendSinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendSinkResponse.ProtoReflect.Descriptor instead.
 func (*AttendSinkResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{19}
+	return file_sink_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AttendSinkResponse) GetPaused() uint64 {
@@ -1577,19 +1696,28 @@ func (x *AttendSinkResponse) GetPaused() uint64 {
 	return 0
 }
 
+func (x *AttendSinkResponse) GetReloads() []*SinkReload {
+	if x != nil {
+		return x.Reloads
+	}
+	return nil
+}
+
 // A ManageSinksRequest is an admin's.
 type ManageSinksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of a sink, without a partition. Empty reads all.
-	Name          string                   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Order         ManageSinksRequest_Order `protobuf:"varint,2,opt,name=order,proto3,enum=rangefeed.v1.ManageSinksRequest_Order" json:"order,omitempty"`
+	Name  string                   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Order ManageSinksRequest_Order `protobuf:"varint,2,opt,name=order,proto3,enum=rangefeed.v1.ManageSinksRequest_Order" json:"order,omitempty"`
+	// With ORDER_RELOAD.
+	Reload        *SinkReload `protobuf:"bytes,20,opt,name=reload,proto3" json:"reload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ManageSinksRequest) Reset() {
 	*x = ManageSinksRequest{}
-	mi := &file_sink_proto_msgTypes[20]
+	mi := &file_sink_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1729,7 @@ func (x *ManageSinksRequest) String() string {
 func (*ManageSinksRequest) ProtoMessage() {}
 
 func (x *ManageSinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[20]
+	mi := &file_sink_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1742,7 @@ func (x *ManageSinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManageSinksRequest.ProtoReflect.Descriptor instead.
 func (*ManageSinksRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{20}
+	return file_sink_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ManageSinksRequest) GetName() string {
@@ -1631,6 +1759,13 @@ func (x *ManageSinksRequest) GetOrder() ManageSinksRequest_Order {
 	return ManageSinksRequest_ORDER_UNSPECIFIED
 }
 
+func (x *ManageSinksRequest) GetReload() *SinkReload {
+	if x != nil {
+		return x.Reload
+	}
+	return nil
+}
+
 type ManageSinksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sinks once the order has been carried out, as `rangefeed sink list --json` prints them.
@@ -1641,7 +1776,7 @@ type ManageSinksResponse struct {
 
 func (x *ManageSinksResponse) Reset() {
 	*x = ManageSinksResponse{}
-	mi := &file_sink_proto_msgTypes[21]
+	mi := &file_sink_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1788,7 @@ func (x *ManageSinksResponse) String() string {
 func (*ManageSinksResponse) ProtoMessage() {}
 
 func (x *ManageSinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[21]
+	mi := &file_sink_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1801,7 @@ func (x *ManageSinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManageSinksResponse.ProtoReflect.Descriptor instead.
 func (*ManageSinksResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{21}
+	return file_sink_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ManageSinksResponse) GetJson() []byte {
@@ -1697,7 +1832,7 @@ type SinkPart struct {
 
 func (x *SinkPart) Reset() {
 	*x = SinkPart{}
-	mi := &file_sink_proto_msgTypes[22]
+	mi := &file_sink_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1844,7 @@ func (x *SinkPart) String() string {
 func (*SinkPart) ProtoMessage() {}
 
 func (x *SinkPart) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[22]
+	mi := &file_sink_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1857,7 @@ func (x *SinkPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkPart.ProtoReflect.Descriptor instead.
 func (*SinkPart) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{22}
+	return file_sink_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SinkPart) GetConsumer() string {
@@ -1790,7 +1925,7 @@ type SinkOrder struct {
 
 func (x *SinkOrder) Reset() {
 	*x = SinkOrder{}
-	mi := &file_sink_proto_msgTypes[23]
+	mi := &file_sink_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1937,7 @@ func (x *SinkOrder) String() string {
 func (*SinkOrder) ProtoMessage() {}
 
 func (x *SinkOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[23]
+	mi := &file_sink_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1950,7 @@ func (x *SinkOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrder.ProtoReflect.Descriptor instead.
 func (*SinkOrder) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{23}
+	return file_sink_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SinkOrder) GetNumber() uint64 {
@@ -1871,7 +2006,7 @@ type SinkDiscard struct {
 
 func (x *SinkDiscard) Reset() {
 	*x = SinkDiscard{}
-	mi := &file_sink_proto_msgTypes[24]
+	mi := &file_sink_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2018,7 @@ func (x *SinkDiscard) String() string {
 func (*SinkDiscard) ProtoMessage() {}
 
 func (x *SinkDiscard) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[24]
+	mi := &file_sink_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2031,7 @@ func (x *SinkDiscard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkDiscard.ProtoReflect.Descriptor instead.
 func (*SinkDiscard) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{24}
+	return file_sink_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SinkDiscard) GetKey() []byte {
@@ -1932,7 +2067,7 @@ type SinkRecordLog struct {
 
 func (x *SinkRecordLog) Reset() {
 	*x = SinkRecordLog{}
-	mi := &file_sink_proto_msgTypes[25]
+	mi := &file_sink_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2079,7 @@ func (x *SinkRecordLog) String() string {
 func (*SinkRecordLog) ProtoMessage() {}
 
 func (x *SinkRecordLog) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[25]
+	mi := &file_sink_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2092,7 @@ func (x *SinkRecordLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRecordLog.ProtoReflect.Descriptor instead.
 func (*SinkRecordLog) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{25}
+	return file_sink_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SinkRecordLog) GetName() string {
@@ -1995,7 +2130,7 @@ type SinkOrdersRequest struct {
 
 func (x *SinkOrdersRequest) Reset() {
 	*x = SinkOrdersRequest{}
-	mi := &file_sink_proto_msgTypes[26]
+	mi := &file_sink_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2142,7 @@ func (x *SinkOrdersRequest) String() string {
 func (*SinkOrdersRequest) ProtoMessage() {}
 
 func (x *SinkOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[26]
+	mi := &file_sink_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2155,7 @@ func (x *SinkOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrdersRequest.ProtoReflect.Descriptor instead.
 func (*SinkOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{26}
+	return file_sink_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SinkOrdersRequest) GetRun() *SinkRun {
@@ -2077,7 +2212,7 @@ type SinkOrdersResponse struct {
 
 func (x *SinkOrdersResponse) Reset() {
 	*x = SinkOrdersResponse{}
-	mi := &file_sink_proto_msgTypes[27]
+	mi := &file_sink_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2224,7 @@ func (x *SinkOrdersResponse) String() string {
 func (*SinkOrdersResponse) ProtoMessage() {}
 
 func (x *SinkOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[27]
+	mi := &file_sink_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2237,7 @@ func (x *SinkOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrdersResponse.ProtoReflect.Descriptor instead.
 func (*SinkOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{27}
+	return file_sink_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SinkOrdersResponse) GetPart() *SinkPart {
@@ -2132,7 +2267,7 @@ type SaveSinkRecordsRequest struct {
 
 func (x *SaveSinkRecordsRequest) Reset() {
 	*x = SaveSinkRecordsRequest{}
-	mi := &file_sink_proto_msgTypes[28]
+	mi := &file_sink_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2279,7 @@ func (x *SaveSinkRecordsRequest) String() string {
 func (*SaveSinkRecordsRequest) ProtoMessage() {}
 
 func (x *SaveSinkRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[28]
+	mi := &file_sink_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2292,7 @@ func (x *SaveSinkRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSinkRecordsRequest.ProtoReflect.Descriptor instead.
 func (*SaveSinkRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{28}
+	return file_sink_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SaveSinkRecordsRequest) GetLog() string {
@@ -2190,7 +2325,7 @@ type CarriedSinkRecords struct {
 
 func (x *CarriedSinkRecords) Reset() {
 	*x = CarriedSinkRecords{}
-	mi := &file_sink_proto_msgTypes[29]
+	mi := &file_sink_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2337,7 @@ func (x *CarriedSinkRecords) String() string {
 func (*CarriedSinkRecords) ProtoMessage() {}
 
 func (x *CarriedSinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[29]
+	mi := &file_sink_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2350,7 @@ func (x *CarriedSinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarriedSinkRecords.ProtoReflect.Descriptor instead.
 func (*CarriedSinkRecords) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{29}
+	return file_sink_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CarriedSinkRecords) GetRecords() *SinkRecords {
@@ -2360,7 +2495,7 @@ const file_sink_proto_rawDesc = "" +
 	"\x14SinkReceiptsResponse\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x126\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x1e.rangefeed.v1.SinkReceiptBlockR\x06blocks\x121\n" +
-	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\"\xf6\x01\n" +
+	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\"\xaa\x02\n" +
 	"\n" +
 	"SinkRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2371,7 +2506,19 @@ const file_sink_proto_rawDesc = "" +
 	"definition\x18\x05 \x01(\v2\x1c.rangefeed.v1.SinkDefinitionR\n" +
 	"definition\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x18\n" +
-	"\adefined\x18\a \x01(\x04R\adefined\"\xaa\x02\n" +
+	"\adefined\x18\a \x01(\x04R\adefined\x122\n" +
+	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\"\xc2\x01\n" +
+	"\n" +
+	"SinkReload\x12\x18\n" +
+	"\aordered\x18\x01 \x01(\x04R\aordered\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x19\n" +
+	"\x05rules\x18\x04 \x01(\tH\x00R\x05rules\x88\x01\x01\x12\x16\n" +
+	"\x06retire\x18\x05 \x01(\bR\x06retire\x12\x0e\n" +
+	"\x02at\x18\x06 \x01(\x04R\x02at\x12\x1f\n" +
+	"\vfinished_by\x18\a \x03(\rR\n" +
+	"finishedByB\b\n" +
+	"\x06_rules\"\xaa\x02\n" +
 	"\x0eSinkDefinition\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\tR\bsettings\x12@\n" +
 	"\x06tables\x18\x02 \x03(\v2(.rangefeed.v1.SinkDefinition.TablesEntryR\x06tables\x12C\n" +
@@ -2381,22 +2528,26 @@ const file_sink_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x01\n" +
 	"\x11AttendSinkRequest\x12'\n" +
 	"\x03run\x18\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x03run\x12<\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1c.rangefeed.v1.SinkDefinitionR\n" +
-	"definition\",\n" +
+	"definition\x122\n" +
+	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\"`\n" +
 	"\x12AttendSinkResponse\x12\x16\n" +
-	"\x06paused\x18\x01 \x01(\x04R\x06paused\"\xbb\x01\n" +
+	"\x06paused\x18\x01 \x01(\x04R\x06paused\x122\n" +
+	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\"\xff\x01\n" +
 	"\x12ManageSinksRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12<\n" +
-	"\x05order\x18\x02 \x01(\x0e2&.rangefeed.v1.ManageSinksRequest.OrderR\x05order\"S\n" +
+	"\x05order\x18\x02 \x01(\x0e2&.rangefeed.v1.ManageSinksRequest.OrderR\x05order\x120\n" +
+	"\x06reload\x18\x14 \x01(\v2\x18.rangefeed.v1.SinkReloadR\x06reload\"e\n" +
 	"\x05Order\x12\x15\n" +
 	"\x11ORDER_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vORDER_PAUSE\x10\x01\x12\x10\n" +
 	"\fORDER_RESUME\x10\x02\x12\x10\n" +
-	"\fORDER_FORGET\x10\x03\")\n" +
+	"\fORDER_FORGET\x10\x03\x12\x10\n" +
+	"\fORDER_RELOAD\x10\x14\")\n" +
 	"\x13ManageSinksResponse\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\"\xe9\x01\n" +
 	"\bSinkPart\x12\x1a\n" +
@@ -2454,7 +2605,7 @@ func file_sink_proto_rawDescGZIP() []byte {
 }
 
 var file_sink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_sink_proto_goTypes = []any{
 	(ManageSinksRequest_Order)(0),  // 0: rangefeed.v1.ManageSinksRequest.Order
 	(*SinkReport)(nil),             // 1: rangefeed.v1.SinkReport
@@ -2474,21 +2625,22 @@ var file_sink_proto_goTypes = []any{
 	(*SinkReceiptsRequest)(nil),    // 15: rangefeed.v1.SinkReceiptsRequest
 	(*SinkReceiptsResponse)(nil),   // 16: rangefeed.v1.SinkReceiptsResponse
 	(*SinkRecord)(nil),             // 17: rangefeed.v1.SinkRecord
-	(*SinkDefinition)(nil),         // 18: rangefeed.v1.SinkDefinition
-	(*AttendSinkRequest)(nil),      // 19: rangefeed.v1.AttendSinkRequest
-	(*AttendSinkResponse)(nil),     // 20: rangefeed.v1.AttendSinkResponse
-	(*ManageSinksRequest)(nil),     // 21: rangefeed.v1.ManageSinksRequest
-	(*ManageSinksResponse)(nil),    // 22: rangefeed.v1.ManageSinksResponse
-	(*SinkPart)(nil),               // 23: rangefeed.v1.SinkPart
-	(*SinkOrder)(nil),              // 24: rangefeed.v1.SinkOrder
-	(*SinkDiscard)(nil),            // 25: rangefeed.v1.SinkDiscard
-	(*SinkRecordLog)(nil),          // 26: rangefeed.v1.SinkRecordLog
-	(*SinkOrdersRequest)(nil),      // 27: rangefeed.v1.SinkOrdersRequest
-	(*SinkOrdersResponse)(nil),     // 28: rangefeed.v1.SinkOrdersResponse
-	(*SaveSinkRecordsRequest)(nil), // 29: rangefeed.v1.SaveSinkRecordsRequest
-	(*CarriedSinkRecords)(nil),     // 30: rangefeed.v1.CarriedSinkRecords
-	nil,                            // 31: rangefeed.v1.SinkDefinition.TablesEntry
-	nil,                            // 32: rangefeed.v1.SinkDefinition.ColumnsEntry
+	(*SinkReload)(nil),             // 18: rangefeed.v1.SinkReload
+	(*SinkDefinition)(nil),         // 19: rangefeed.v1.SinkDefinition
+	(*AttendSinkRequest)(nil),      // 20: rangefeed.v1.AttendSinkRequest
+	(*AttendSinkResponse)(nil),     // 21: rangefeed.v1.AttendSinkResponse
+	(*ManageSinksRequest)(nil),     // 22: rangefeed.v1.ManageSinksRequest
+	(*ManageSinksResponse)(nil),    // 23: rangefeed.v1.ManageSinksResponse
+	(*SinkPart)(nil),               // 24: rangefeed.v1.SinkPart
+	(*SinkOrder)(nil),              // 25: rangefeed.v1.SinkOrder
+	(*SinkDiscard)(nil),            // 26: rangefeed.v1.SinkDiscard
+	(*SinkRecordLog)(nil),          // 27: rangefeed.v1.SinkRecordLog
+	(*SinkOrdersRequest)(nil),      // 28: rangefeed.v1.SinkOrdersRequest
+	(*SinkOrdersResponse)(nil),     // 29: rangefeed.v1.SinkOrdersResponse
+	(*SaveSinkRecordsRequest)(nil), // 30: rangefeed.v1.SaveSinkRecordsRequest
+	(*CarriedSinkRecords)(nil),     // 31: rangefeed.v1.CarriedSinkRecords
+	nil,                            // 32: rangefeed.v1.SinkDefinition.TablesEntry
+	nil,                            // 33: rangefeed.v1.SinkDefinition.ColumnsEntry
 }
 var file_sink_proto_depIdxs = []int32{
 	9,  // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
@@ -2498,7 +2650,7 @@ var file_sink_proto_depIdxs = []int32{
 	2,  // 4: rangefeed.v1.SinkReport.discards:type_name -> rangefeed.v1.SinkDiscards
 	4,  // 5: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
 	17, // 6: rangefeed.v1.SinkRecords.sinks:type_name -> rangefeed.v1.SinkRecord
-	26, // 7: rangefeed.v1.SinkRecords.logs:type_name -> rangefeed.v1.SinkRecordLog
+	27, // 7: rangefeed.v1.SinkRecords.logs:type_name -> rangefeed.v1.SinkRecordLog
 	12, // 8: rangefeed.v1.SinkRecords.ledgers:type_name -> rangefeed.v1.SinkLedger
 	14, // 9: rangefeed.v1.SinkLedger.blocks:type_name -> rangefeed.v1.SinkReceiptBlock
 	13, // 10: rangefeed.v1.SinkLedger.recent:type_name -> rangefeed.v1.SinkReceipt
@@ -2506,24 +2658,28 @@ var file_sink_proto_depIdxs = []int32{
 	13, // 12: rangefeed.v1.SinkReceiptsRequest.add:type_name -> rangefeed.v1.SinkReceipt
 	14, // 13: rangefeed.v1.SinkReceiptsResponse.blocks:type_name -> rangefeed.v1.SinkReceiptBlock
 	13, // 14: rangefeed.v1.SinkReceiptsResponse.recent:type_name -> rangefeed.v1.SinkReceipt
-	23, // 15: rangefeed.v1.SinkRecord.parts:type_name -> rangefeed.v1.SinkPart
-	18, // 16: rangefeed.v1.SinkRecord.definition:type_name -> rangefeed.v1.SinkDefinition
-	31, // 17: rangefeed.v1.SinkDefinition.tables:type_name -> rangefeed.v1.SinkDefinition.TablesEntry
-	32, // 18: rangefeed.v1.SinkDefinition.columns:type_name -> rangefeed.v1.SinkDefinition.ColumnsEntry
-	8,  // 19: rangefeed.v1.AttendSinkRequest.run:type_name -> rangefeed.v1.SinkRun
-	18, // 20: rangefeed.v1.AttendSinkRequest.definition:type_name -> rangefeed.v1.SinkDefinition
-	0,  // 21: rangefeed.v1.ManageSinksRequest.order:type_name -> rangefeed.v1.ManageSinksRequest.Order
-	24, // 22: rangefeed.v1.SinkPart.orders:type_name -> rangefeed.v1.SinkOrder
-	25, // 23: rangefeed.v1.SinkOrder.discard:type_name -> rangefeed.v1.SinkDiscard
-	8,  // 24: rangefeed.v1.SinkOrdersRequest.run:type_name -> rangefeed.v1.SinkRun
-	24, // 25: rangefeed.v1.SinkOrdersRequest.add:type_name -> rangefeed.v1.SinkOrder
-	23, // 26: rangefeed.v1.SinkOrdersResponse.part:type_name -> rangefeed.v1.SinkPart
-	11, // 27: rangefeed.v1.CarriedSinkRecords.records:type_name -> rangefeed.v1.SinkRecords
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 15: rangefeed.v1.SinkRecord.parts:type_name -> rangefeed.v1.SinkPart
+	19, // 16: rangefeed.v1.SinkRecord.definition:type_name -> rangefeed.v1.SinkDefinition
+	18, // 17: rangefeed.v1.SinkRecord.reloads:type_name -> rangefeed.v1.SinkReload
+	32, // 18: rangefeed.v1.SinkDefinition.tables:type_name -> rangefeed.v1.SinkDefinition.TablesEntry
+	33, // 19: rangefeed.v1.SinkDefinition.columns:type_name -> rangefeed.v1.SinkDefinition.ColumnsEntry
+	8,  // 20: rangefeed.v1.AttendSinkRequest.run:type_name -> rangefeed.v1.SinkRun
+	19, // 21: rangefeed.v1.AttendSinkRequest.definition:type_name -> rangefeed.v1.SinkDefinition
+	18, // 22: rangefeed.v1.AttendSinkRequest.reloads:type_name -> rangefeed.v1.SinkReload
+	18, // 23: rangefeed.v1.AttendSinkResponse.reloads:type_name -> rangefeed.v1.SinkReload
+	0,  // 24: rangefeed.v1.ManageSinksRequest.order:type_name -> rangefeed.v1.ManageSinksRequest.Order
+	18, // 25: rangefeed.v1.ManageSinksRequest.reload:type_name -> rangefeed.v1.SinkReload
+	25, // 26: rangefeed.v1.SinkPart.orders:type_name -> rangefeed.v1.SinkOrder
+	26, // 27: rangefeed.v1.SinkOrder.discard:type_name -> rangefeed.v1.SinkDiscard
+	8,  // 28: rangefeed.v1.SinkOrdersRequest.run:type_name -> rangefeed.v1.SinkRun
+	25, // 29: rangefeed.v1.SinkOrdersRequest.add:type_name -> rangefeed.v1.SinkOrder
+	24, // 30: rangefeed.v1.SinkOrdersResponse.part:type_name -> rangefeed.v1.SinkPart
+	11, // 31: rangefeed.v1.CarriedSinkRecords.records:type_name -> rangefeed.v1.SinkRecords
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_sink_proto_init() }
@@ -2533,17 +2689,18 @@ func file_sink_proto_init() {
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
 	file_sink_proto_msgTypes[8].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[23].OneofWrappers = []any{
+	file_sink_proto_msgTypes[17].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[24].OneofWrappers = []any{
 		(*SinkOrder_Discard)(nil),
 	}
-	file_sink_proto_msgTypes[28].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,8 @@ func (r *ManageSinksRequest) Check() error {
 		return nil
 	case strings.Contains(r.Name, "."):
 		return errors.New("a sink's name has no dot")
+	case r.Order == ManageSinksRequest_ORDER_RELOAD:
+		return errors.Join(r.Reload.check(), CheckConsumerName(r.Name))
 	}
 	return CheckConsumerName(r.Name)
 }
@@ -68,4 +70,29 @@ func (c *CarriedSinkRecords) Unawaited() *CarriedSinkRecords {
 // IsLast reports whether the records have every discard on which their cluster has closed a period.
 func (c *CarriedSinkRecords) IsLast() bool {
 	return c.GetAwaited() && c.Records != nil && c.Records.Revision == c.Revision
+}
+
+// maxSinkReloadBytes bounds one order to reload.
+const maxSinkReloadBytes = 16 << 10
+
+func (o *SinkReload) check() error {
+	switch {
+	case o.GetTable() == "":
+		return errors.New("an order to reload must name a table")
+	case len(o.Prefix) > 0 && (o.Rules != nil || o.Retire), o.Rules != nil && o.Retire:
+		return errors.New("an order has at most one of a prefix, rules and a retirement")
+	case proto.Size(o) > maxSinkReloadBytes:
+		return fmt.Errorf("an order to reload has at most %d KiB", maxSinkReloadBytes>>10)
+	}
+	return nil
+}
+
+// Check refuses a request that control could not keep.
+func (r *AttendSinkRequest) Check() error {
+	for _, o := range r.Reloads {
+		if err := o.check(); err != nil && o.At != 0 {
+			return err
+		}
+	}
+	return CheckConsumerName(r.Run.GetName())
 }

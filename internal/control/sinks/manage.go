@@ -29,7 +29,9 @@ func findRecord(r *pb.SinkRecords, consumer string) *pb.SinkRecord {
 }
 
 // isEmpty reports whether a record says nothing.
-func isEmpty(s *pb.SinkRecord) bool { return len(s.Parts) == 0 && s.Paused == 0 && s.Definition == nil }
+func isEmpty(s *pb.SinkRecord) bool {
+	return len(s.Parts)+len(s.Reloads) == 0 && s.Paused == 0 && s.Definition == nil
+}
 
 // edit changes a sink's record, and counts a revision if that makes a difference.
 func edit(r *pb.SinkRecords, name string, change func(*pb.SinkRecord)) {
@@ -96,7 +98,10 @@ func Manage(r *pb.SinkRecords, reports *pb.SinksRecord, req *pb.ManageSinksReque
 		edit(r, req.Name, func(s *pb.SinkRecord) { s.Paused = cmp.Or(s.Paused, uint64(now)) })
 	case pb.ManageSinksRequest_ORDER_RESUME:
 		edit(r, req.Name, func(s *pb.SinkRecord) { s.Paused = 0 })
+	case pb.ManageSinksRequest_ORDER_RELOAD:
+		return orderReload(r, reports, req.Name, req.Reload, now)
 	case pb.ManageSinksRequest_ORDER_FORGET:
+		edit(r, req.Name, forgetReloads)
 		edit(r, req.Name, func(s *pb.SinkRecord) { s.Paused, s.Definition, s.Revision, s.Defined = 0, nil, 0, 0 })
 	}
 	return nil
@@ -113,6 +118,7 @@ func DescribeRecords(r *pb.SinkRecords, reports *pb.SinksRecord, holds []*pb.Hol
 				Settings: s.GetDefinition().GetSettings(), Tables: s.GetDefinition().GetTables(), Columns: s.GetDefinition().GetColumns(),
 				LastReceipt: timestamp.TS(latestReceipt(findLedger(r, sink))), Partitions: []adminapi.Sink{}, Consumers: []adminapi.Consumer{},
 			}
+			all[sink].Reloads = describeReloads(s)
 			for _, part := range s.GetParts() {
 				all[sink].Discards += len(part.Orders)
 			}

@@ -66,7 +66,7 @@ func (w *writer) eachTable(work func(*table) error) error {
 }
 
 func (w *writer) Write(_ context.Context, changes []client.Change) error {
-	resending := w.own().Progress.Resending()
+	resending := w.own().Progress.Resending() || w.own().Progress.ReloadsAny() && !w.own().Progress.Loading
 	for i := range changes {
 		c := &changes[i]
 		t := w.tables[w.cfg.Tables.Lookup(c.Key).Position]

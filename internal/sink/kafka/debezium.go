@@ -158,7 +158,7 @@ func (f *debeziumFormat) images(table *debeziumTable, c entry) (op string, befor
 	switch op = "c"; {
 	case c.resent: // As an update, since readers would add a second "r" to their sums again.
 		op, before = "u", image{true, c.sentRow, c.Value, c.brief}
-	case c.Row:
+	case c.Row && c.Before == nil: // A reload's row has what the topic had.
 		op = "r"
 	case c.Before != nil:
 		f.before, _ = table.Row(f.before, c.Key, c.Before, c.keyOnly) // A misfit must not stop the change that corrects it.

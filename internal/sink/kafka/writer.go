@@ -310,7 +310,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		first := !p.Unanswered(name) && (w.stored.Unanswered(name) && w.stored.Loading || slices.Contains(w.owed, name))
 		if first && hasLoad(p, name) {
 			owed = append(owed, name)
-		} else if first || !hasLoad(p, name) && p.Checkpoint > w.stored.Checkpoint {
+		} else if first || !hasLoad(p, name) && !p.HasRetired(name) && p.Checkpoint > w.stored.Checkpoint {
 			for _, l := range p.Letters {
 				if l.Table == t.table.Name {
 					t.lacks.DeadLetters++

@@ -48,8 +48,9 @@ BEGIN
 	{each table}
 END`
 
-// verifyTable is the part of verifyPeriod for one table. One that was added later is left out.
-const verifyTable = `IF period IS NULL OR NOT EXISTS (SELECT FROM {progress} WHERE ((progress->'since'->>{name})::bigint <= period.from_ts) IS NOT TRUE) THEN
+// verifyTable is the part of verifyPeriod for one table. One that was added later, or had been retired, is left out.
+var verifyTable = `IF period IS NULL OR NOT EXISTS (SELECT FROM {progress} WHERE ((progress->'since'->>{name})::bigint <= period.from_ts) IS NOT TRUE)
+		AND NOT ` + retiredSQL("{name}", "period.until_ts") + ` THEN
 		PERFORM {is_closed}($1, {name}, true);
 		PERFORM {is_whole}($1, {name}, true), {is_closed}($1, {name}, false), {is_whole}($1, {name}, false);
 		EXECUTE {state sum} INTO summed USING period.from_ts, period.until_ts;

@@ -16,6 +16,9 @@ func (w *writer) preflight(ctx context.Context) error {
 	if w.session.Returning || w.stored.Version == 0 {
 		return nil
 	}
+	if _, err := w.dueReloads(); err != nil {
+		return err
+	}
 	if err := w.checkWidths(); err != nil {
 		return err
 	}

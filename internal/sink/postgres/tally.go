@@ -138,6 +138,9 @@ func (c census) contradicts(m tableMarks) bool {
 
 // checkTallySoon leaves checkTally to the background if the table is large, and nothing says that it has changed.
 func (w *writer) checkTallySoon(ctx context.Context, t *table, replaced bool) error {
+	if w.stored.Reloading(t.Name) {
+		return nil
+	}
 	m := w.marks[t.Position]
 	edited := m.TypedFor != 0 && m.TypedFor != balanceOf(t).fingerprint()
 	if !replaced && !edited && m.Files != "" && m.HasValues && !slices.Contains(w.mending, t.Name) {
@@ -163,10 +166,14 @@ func (d *Destination) checkTalliesBehind(ctx context.Context, conn *pgx.Conn, pa
 					w.stored, w.storedMarks, w.marks[t.Position] = p.Progress, p.Marks, p.Marks[t.Name]
 				}
 			}
-			if passed, err := w.hasPassed(ctx, t); !passed || err != nil { // The writer looks at a table that has been replaced.
+			if passed, err := w.hasPassed(ctx, t); !passed || w.stored.Reloading(t.Name) || err != nil { // The writer looks at a table that has been replaced.
 				return err
 			}
-			return w.checkTally(ctx, t, false)
+			was, is := w.marks[t.Position], &w.marks[t.Position]
+			if err = w.checkTally(ctx, t, false); err == nil && was.Recount != 0 {
+				d.recounts.Store(t.Name, recount{was.Recount, census{tally: is.Tally - was.Tally, values: is.Values - was.Values, typed: is.Typed - was.Typed}})
+			}
+			return err
 		})
 		if err != nil {
 			return err
@@ -180,6 +187,12 @@ func (d *Destination) checkTalliesBehind(ctx context.Context, conn *pgx.Conn, pa
 func (w *writer) checkTally(ctx context.Context, t *table, replaced bool) error {
 	m := &w.marks[t.Position]
 	c, err := w.takeCensus(ctx, t, t.typed)
+	if m.Recount != 0 && err == nil {
+		if m.Tally = c.tally; m.RecountAll {
+			m.Values, m.Typed = c.values, c.typed
+		}
+		m.Recount, m.RecountAll = 0, false
+	}
 	switch {
 	case err != nil:
 		return err
@@ -189,7 +202,7 @@ func (w *writer) checkTally(ctx context.Context, t *table, replaced bool) error 
 			"restore all of the sink's tables from one backup, or empty it and start each partition once with --resend %s", t.rows, t.Name))
 	case !slices.Contains(w.mending, t.Name):
 		return sink.Fatal(fmt.Errorf("the rows of %s are not those that the sink wrote; undo whatever has altered it; "+
-			"or --resend TABLE mends its rows, but empty it first if it was set back, since it may have keys that were deleted since", t.rows))
+			"or run `rangefeed sink reload NAME TABLE` and start the sink again; --resend TABLE mends its rows too, but empty it first if it was set back, since it may have keys that were deleted since", t.rows))
 	case m.Sound == nil:
 		m.Sound = new(m.Values)
 	}

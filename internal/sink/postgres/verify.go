@@ -116,7 +116,8 @@ func (d *Destination) prove(ctx context.Context, conn *pgx.Conn, t *table, p clo
 	}
 	if hasState {
 		// This gives the reason for which the period has no answers, such as an accepted loss.
-		if _, err = conn.Exec(ctx, d.sql(`SELECT {is_closed}(period_end, $2, false) FROM {closed} WHERE until_ts = $1`), int64(p.Until), t.Name); err == nil {
+		_, err = conn.Exec(ctx, d.sql(`SELECT {is_closed}(period_end, $2, false) FROM {closed} WHERE until_ts = $1 AND NOT `+retiredSQL("$2", "until_ts")), int64(p.Until), t.Name)
+		if err == nil {
 			proof.state, err = t.sumState(ctx, conn, p.Until)
 		}
 	}

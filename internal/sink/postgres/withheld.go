@@ -44,13 +44,14 @@ func (d *Destination) seal(digest uint64) (sealed, tag uint64) {
 
 // addSealed adds up rows of a count, a digest and a tag.
 func (d *Destination) addSealed(rows pgx.Rows) (sum client.Sum, _ error) {
-	var count, sealed, tag uint64
+	var count int64 // A reload's changes make it negative.
+	var sealed, tag uint64
 	_, err := pgx.ForEachRow(rows, []any{&count, &sealed, &tag}, func() error {
 		digest, err := d.set.Secret.Open(sealed, tag)
 		if err != nil {
 			return sink.Fatal(err)
 		}
-		sum = sum.Plus(client.Sum{Count: count, Digest: digest})
+		sum = sum.Plus(client.Sum{Count: uint64(count), Digest: digest})
 		return nil
 	})
 	return sum, err
@@ -69,7 +70,7 @@ func (w *writer) storeWithheld(ctx context.Context, start time.Time, excess clie
 	}
 	excess = excess.Plus(before)
 	sealed, tag := w.d.seal(excess.Digest)
-	_, err = w.conn.Exec(ctx, w.d.sql(`INSERT INTO {states} VALUES ($1, $2, $3, 0, $4, $5, $6)`), withheldSums, from, partition, excess.Count, sealed, tag)
+	_, err = w.conn.Exec(ctx, w.d.sql(`INSERT INTO {states} VALUES ($1, $2, $3, 0, $4, $5, $6)`), withheldSums, from, partition, int64(excess.Count), sealed, tag)
 	return err
 }
 

@@ -57,3 +57,24 @@ func (s Secret) KeyCipher() (cipher.AEAD, error) {
 	}
 	return cipher.NewGCMWithRandomNonce(block)
 }
+
+// SealKey encrypts one key with KeyCipher.
+func (s Secret) SealKey(key []byte) ([]byte, error) {
+	c, err := s.KeyCipher()
+	if err != nil {
+		return nil, err
+	}
+	return c.Seal(nil, nil, key, nil), nil
+}
+
+// OpenKey undoes SealKey.
+func (s Secret) OpenKey(sealed []byte) (key []byte, _ error) {
+	c, err := s.KeyCipher()
+	if err == nil {
+		key, err = c.Open(nil, nil, sealed, nil)
+	}
+	if err != nil {
+		return nil, ErrOtherSecret
+	}
+	return key, nil
+}

@@ -137,7 +137,7 @@ func (w *withholding) checkColumn(c Column) error {
 		case a != keep && c.Type.Kind != TextKind && c.Type.Kind != JSONKind:
 			return fmt.Errorf("column %s reads %s, which is masked, so it must be text", c.Name, pathText(path))
 		case a != first || c.Type.Kind == JSONKind && !reflect.DeepEqual(w.rulesBelow(path), w.rulesBelow(c.paths[0])):
-			return fmt.Errorf("column %s reads %s and %s, which are not withheld alike; give both the same mask, which for a table that has been loaded takes a new destination",
+			return fmt.Errorf("column %s reads %s and %s, which are not withheld alike; give both the same mask, which for a table that has been loaded takes `rangefeed sink reload`",
 				c.Name, pathText(c.paths[0]), pathText(path))
 		}
 	}
@@ -184,7 +184,7 @@ func (w *withholding) settings() string {
 	if slices.Contains(w.actions, hash) || slices.Contains(w.actions, hashAsWritten) {
 		texts = append(texts, "--mask-key with the fingerprint "+w.secret.Fingerprint())
 	}
-	return " withholds=(" + strings.Join(texts, "; ") + ")"
+	return rulesBegin + strings.Join(texts, "; ") + ")"
 }
 
 // DifferOnlyInRules reports whether two texts that begin with a table's Settings both withhold, and are otherwise the same.

@@ -1,0 +1,32 @@
+package adminapi
+
+import (
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A SinkReload is an order to reload or to retire one table of a sink.
+type SinkReload struct {
+	// Ordered is when the cluster took the order, and identifies it.
+	Ordered timestamp.TS `json:"ordered"`
+	Table   string       `json:"table"`
+	// Prefix limits it to some of the table's keys.
+	Prefix []byte `json:"prefix_base64,omitempty"`
+	// Rules, if not nil, describes what the table is to withhold from now on.
+	Rules  *string `json:"rules,omitempty"`
+	Retire bool    `json:"retire,omitempty"`
+	// At is the timestamp after which a ledger has the order's effects, if they show in its bills.
+	At timestamp.TS `json:"at,omitempty"`
+	// FinishedBy lists the partitions that have carried it out.
+	FinishedBy []uint32 `json:"finished_by,omitempty"`
+}
+
+// SinkReloadOf undoes Encode.
+func SinkReloadOf(o *pb.SinkReload) SinkReload {
+	return SinkReload{timestamp.TS(o.Ordered), o.Table, o.Prefix, o.Rules, o.Retire, timestamp.TS(o.At), o.FinishedBy}
+}
+
+// Encode returns the order as nodes take it.
+func (o SinkReload) Encode() *pb.SinkReload {
+	return &pb.SinkReload{Ordered: uint64(o.Ordered), Table: o.Table, Prefix: o.Prefix, Rules: o.Rules, Retire: o.Retire, At: uint64(o.At), FinishedBy: o.FinishedBy}
+}

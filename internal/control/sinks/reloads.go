@@ -1,0 +1,112 @@
+package sinks
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// maxReloads are kept for each sink, and maxReloadBytes for all. With the record's other limits, that fits one write of etcd.
+	maxReloads     = 128
+	maxReloadBytes = 128 << 10
+	// maxFinishers bounds the partitions that one order lists.
+	maxFinishers = 1024
+)
+
+// Reloads returns the orders of a consumer's sink, oldest first.
+func Reloads(r *pb.SinkRecords, consumer string) []*pb.SinkReload {
+	return findRecord(r, consumer).GetReloads()
+}
+
+// orderReload takes an admin's order.
+func orderReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.SinkReload, now timestamp.TS) error {
+	earlier := Reloads(r, name)
+	switch tables := findRecord(r, name).GetDefinition().GetTables(); {
+	case !isReported(reports, name):
+		return fmt.Errorf("there is no sink named %q; `rangefeed sink list` shows those that there are", name)
+	case len(tables) > 0 && tables[o.Table] == "":
+		return fmt.Errorf("the sink has no table %q; `rangefeed sink show %s` lists its tables", o.Table, name)
+	case slices.ContainsFunc(earlier, func(e *pb.SinkReload) bool { return e.Table == o.Table && e.Retire }):
+		if o.Retire {
+			return nil
+		}
+		return fmt.Errorf("the table %s has been retired", o.Table)
+	}
+	order := &pb.SinkReload{Ordered: uint64(now), Table: o.Table, Prefix: o.Prefix, Rules: o.Rules, Retire: o.Retire}
+	if len(earlier) > 0 {
+		order.Ordered = max(order.Ordered, earlier[len(earlier)-1].Ordered+1)
+	}
+	return addReload(r, reports, name, order)
+}
+
+// addReload makes room by forgetting the orders of deleted sinks, and then this sink's oldest that a later one of their table follows.
+func addReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.SinkReload) error {
+	own := append(slices.Clone(Reloads(r, name)), o)
+	slices.SortFunc(own, func(a, b *pb.SinkReload) int { return cmp.Compare(a.Ordered, b.Ordered) })
+	size := func(orders []*pb.SinkReload) int { return proto.Size(&pb.SinkRecord{Reloads: orders}) }
+	var living, deleted int
+	for _, other := range r.Sinks {
+		if !isReported(reports, other.Name) {
+			deleted += size(other.Reloads)
+		} else if other.Name != familyOf(name) {
+			living += size(other.Reloads)
+		}
+	}
+	for len(own) > maxReloads || living+size(own) > maxReloadBytes {
+		i := slices.IndexFunc(own, func(old *pb.SinkReload) bool {
+			return old != o && slices.ContainsFunc(own, func(later *pb.SinkReload) bool { return later.Table == old.Table && later.Ordered > old.Ordered })
+		})
+		if i < 0 {
+			return fmt.Errorf("%w: it keeps %d KiB of orders to reload; `rangefeed sink delete` frees those of a sink", pb.ErrRecordFull, maxReloadBytes>>10)
+		}
+		own = slices.Delete(own, i, i+1)
+	}
+	for _, other := range slices.Clone(r.Sinks) {
+		if living+deleted+size(own) > maxReloadBytes && !isReported(reports, other.Name) {
+			edit(r, other.Name, func(s *pb.SinkRecord) { s.Reloads = nil })
+		}
+	}
+	edit(r, name, func(s *pb.SinkRecord) { s.Reloads = own })
+	return nil
+}
+
+// NoteReloads takes what a sink's latest owner says of its orders. An order's time is never replaced. One that
+// has a time is added if it is not there, since the cluster may have been restored.
+func NoteReloads(r *pb.SinkRecords, reports *pb.SinksRecord, req *pb.AttendSinkRequest) {
+	if _, may := Judge(reports, req.Run); !may || !Has(reports, req.Run.Name) {
+		return
+	}
+	for _, said := range req.Reloads {
+		isSame := func(o *pb.SinkReload) bool { return o.Ordered == said.Ordered }
+		if said.At != 0 && !slices.ContainsFunc(Reloads(r, req.Run.Name), isSame) {
+			order := &pb.SinkReload{Ordered: said.Ordered, Table: said.Table, Prefix: said.Prefix, Rules: said.Rules, Retire: said.Retire}
+			_ = addReload(r, reports, req.Run.Name, order) // The sink sees that it is missing.
+		}
+		edit(r, req.Run.Name, func(s *pb.SinkRecord) {
+			if i := slices.IndexFunc(s.Reloads, isSame); i >= 0 {
+				o := s.Reloads[i]
+				all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.FinishedBy, said.FinishedBy))))
+				o.At, o.FinishedBy = cmp.Or(o.At, said.At), all[:min(len(all), maxFinishers)]
+			}
+		})
+	}
+}
+
+// forgetReloads keeps those that a backup of a ledger would have to repeat.
+func forgetReloads(s *pb.SinkRecord) {
+	s.Reloads = slices.DeleteFunc(s.Reloads, func(o *pb.SinkReload) bool { return o.At == 0 })
+}
+
+func describeReloads(s *pb.SinkRecord) (all []adminapi.SinkReload) {
+	for _, o := range s.GetReloads() {
+		all = append(all, adminapi.SinkReloadOf(o))
+	}
+	return all
+}
