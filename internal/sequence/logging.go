@@ -169,7 +169,7 @@ func (l *logging) openBatch(after, fence timestamp.TS, logged, parts int, now ti
 }
 
 // decide reports whether a transaction may have a stamp, and logs that if the transaction is logged.
-func (l *logging) decide(b *ballot, commit timestamp.TS) bool {
+func (l *logging) decide(b *motion, voters []voter, commit timestamp.TS) bool {
 	switch {
 	case l.terms.Final != 0 && commit > l.terms.Final:
 		return false
@@ -179,7 +179,7 @@ func (l *logging) decide(b *ballot, commit timestamp.TS) bool {
 		return false
 	}
 	l.serials = l.serials[:0]
-	for _, v := range b.voters {
+	for _, v := range voters {
 		l.serials = append(l.serials, Serial{v.seat.store, v.seat.incarnation, v.serial})
 	}
 	l.batch.Add(b.name, commit, l.serials)

@@ -31,14 +31,14 @@ func (l *promptLog) Durable() uint64           { return l.batches }
 func (*promptLog) Publish(*Batch)              {}
 func (*promptLog) Ask([]Name, func([]Verdict)) {}
 
-// BenchmarkTally times the oracle's one goroutine, with 1,000 stores whose messages each have 64 votes.
+// BenchmarkTally times the oracle's one goroutine, with 400 stores whose messages each have 26 votes, as at 250,000 commits a second.
 func BenchmarkTally(b *testing.B) {
 	b.Run("unlogged", func(b *testing.B) { benchmarkTally(b, 0) })
 	b.Run("logged", func(b *testing.B) { benchmarkTally(b, 1<<28) })
 }
 
 func benchmarkTally(b *testing.B, serial uint64) {
-	const stores, own = 1000, 32
+	const stores, own = 400, 13
 	office := &promptOffice{last: 1 << 60}
 	q := NewSequencer[int](office)
 	q.Log = &promptLog{office: office}

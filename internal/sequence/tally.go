@@ -40,8 +40,17 @@ type ballot struct {
 	began time.Duration
 	uses  uint32 // How many transactions it has served before.
 
-	dropped, closed, logged bool
-	room                    [3]voter
+	dropped, logged bool
+	room            [2]voter
+}
+
+// A motion is a transaction whose parts are all in favour, and which waits for its stamp.
+type motion struct {
+	name   Name
+	floor  timestamp.TS
+	round  uint64
+	count  uint8
+	logged bool
 }
 
 // A use is a ballot for as long as it serves one transaction.
@@ -50,13 +59,16 @@ type use struct {
 	number uint32
 }
 
-func (u use) over() bool { return u.uses != u.number || u.closed }
+func (u use) over() bool { return u.uses != u.number }
 
 // A tally counts votes, and forgets a transaction once it has heard all its parts.
 type tally struct {
 	open ballots
 	// Each open ballot is in one of these, by age. They also have some that have closed.
 	young, drops []use
+	// ready has the motions, and voters those of each in turn. A step reads both from end to end, which misses no cache.
+	ready  []motion
+	voters []voter
 	// The last of the spare ballots is likely to be in the cache. A new one never is, and costs the collector as much again.
 	spare []*ballot
 	// spread is the mean time from a transaction's first vote to its last.
@@ -64,8 +76,8 @@ type tally struct {
 	spreads peak
 }
 
-// add counts a vote, and returns its ballot if every part is now in favour.
-func (t *tally) add(from voter, v *Vote, hash uint64, floor timestamp.TS, round uint64, now time.Duration) *ballot {
+// add counts a vote.
+func (t *tally) add(from voter, v *Vote, hash uint64, floor timestamp.TS, round uint64, now time.Duration) {
 	b := t.open.find(v.Name, hash)
 	if b == nil {
 		b = t.blank()
@@ -81,19 +93,31 @@ func (t *tally) add(from voter, v *Vote, hash uint64, floor timestamp.TS, round 
 	}
 	b.heard, b.floor, b.round = b.heard|1<<v.Index, max(b.floor, floor), min(b.round, round)
 	if b.heard != 1<<b.count-1 {
-		return nil
+		return
 	}
 	if b.count > 1 {
-		t.close(b)
+		t.open.remove(b)
 		// A few stragglers must not make everything wait, so one transaction moves the mean only a little.
 		t.spread += (min(now-b.began, 4*t.spread+time.Millisecond) - t.spread) / 64
 		t.spreads.observe(t.spread, now)
 	}
-	if b.dropped {
-		t.reuse(b)
-		return nil
+	if !b.dropped {
+		t.ready, t.voters = append(t.ready, motion{b.name, b.floor, b.round, b.count, b.logged}), append(t.voters, b.voters...)
 	}
-	return b
+	t.reuse(b)
+}
+
+// settle offers each motion in turn, and forgets those that have been answered.
+func (t *tally) settle(answered func(*motion, []voter) bool) {
+	ready, voters, next := t.ready[:0], t.voters[:0], 0
+	for i := range t.ready {
+		m := &t.ready[i]
+		own := t.voters[next:][:m.count]
+		if next += len(own); !answered(m, own) {
+			ready, voters = append(ready, *m), append(voters, own...)
+		}
+	}
+	t.ready, t.voters = ready, voters
 }
 
 func (t *tally) blank() *ballot {
@@ -105,32 +129,26 @@ func (t *tally) blank() *ballot {
 	return b
 }
 
-// reuse takes a ballot that is not open, and whose voters have been answered.
+// reuse takes a ballot that is not open.
 func (t *tally) reuse(b *ballot) {
-	if b.uses, b.heard, b.dropped, b.closed = b.uses+1, 0, false, false; len(t.spare) < maxSpareBallots {
+	if b.uses, b.heard, b.dropped = b.uses+1, 0, false; len(t.spare) < maxSpareBallots {
 		t.spare = append(t.spare, b)
 	}
 }
 
-func (t *tally) close(b *ballot) {
-	b.closed = true
-	t.open.remove(b)
-}
-
 func (b *ballot) drop() {
 	b.dropped = true
-	b.answer(0)
+	answer(b.voters, 0)
+	b.voters = b.room[:0]
 }
 
-func (b *ballot) answer(commit timestamp.TS) {
-	for _, v := range b.voters {
+func answer(voters []voter, commit timestamp.TS) {
+	for _, v := range voters {
 		if v.seat.answers == nil {
 			v.seat.answers = make([]Answer, 0, min(v.seat.unanswered, v.seat.usualAnswers+minAnswers))
 		}
 		v.seat.answers = append(v.seat.answers, Answer{v.ticket, commit})
 	}
-	clear(b.room[:])
-	b.voters = b.room[:0]
 }
 
 // expire drops the transactions that have waited too long for a part.
@@ -144,7 +162,7 @@ func (t *tally) expire(now time.Duration) {
 	}
 	for ; len(t.drops) > maxDrops || len(t.drops) > 0 && (t.drops[0].over() || now-t.drops[0].began > dropMemory); t.drops[0], t.drops = (use{}), t.drops[1:] {
 		if u := t.drops[0]; !u.over() {
-			t.close(u.ballot)
+			t.open.remove(u.ballot)
 			t.reuse(u.ballot)
 		}
 	}
