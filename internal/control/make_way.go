@@ -5,13 +5,17 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
 )
 
-// makeWayIfOutheard runs on every node, and passes the oracle's place to a peer that hears more of the cluster, or is in a better zone.
+// makeWayIfOutheard runs on every node, and passes the oracle's place to a peer that hears more of the cluster, or is better placed.
 // If the control nodes stand in three racks, one broken link always leaves one that hears everything.
 func (s *server) makeWayIfOutheard(ctx context.Context) {
 	var core placement.Succession
+	var meter footingMeter
 	every(ctx, hearsayInterval, func() {
+		footing, busy := meter.add(s.readFooting())
+		s.quorum.ShowFooting(quorum.Footing(footing))
 		peer, outheard := s.betterHearing()
 		if outheard {
 			s.mover.PauseBalance() // It would give leaders back to the stores that a stand-in takes them from.
@@ -19,6 +23,9 @@ func (s *server) makeWayIfOutheard(ctx context.Context) {
 		why := "another control node hears more stores or capture nodes"
 		if !outheard {
 			peer, why = s.peerInBetterZone(), "this node's zone is slow or has been evacuated"
+		}
+		if !outheard && peer == "" {
+			peer, why = s.peerOnBetterFooting(footing, busy), "this node's machine or link is much slower than another control node's"
 		}
 		// As etcd's leader this node would only claim the next epoch too.
 		// No roll call ends in time from a slow zone, so there the peer's own word must do.

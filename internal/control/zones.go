@@ -9,6 +9,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -40,20 +41,25 @@ func (s *server) recordZones(ctx context.Context) error {
 // peerInBetterZone returns a peer that could take the oracle's place, if this node has that, and its zone is to lead nothing.
 // Every commit waits for the oracle, so it would be of little use to move only the stores' leaders.
 func (s *server) peerInBetterZone() string {
-	if !s.oracle.Active() || s.node.Zone == "" {
-		return ""
-	}
-	stores, orders := s.live.Stores(s.roster.Local()), s.orders.Local()
-	if !placement.Shunned(s.node.Zone, stores, orders) {
+	if !s.oracle.Active() || !s.shunned(s.node.Zone) {
 		return ""
 	}
 	for _, shown := range s.quorum.Shown() {
-		hearsAsMuch := placement.Hearing{Stores: shown.Stores, Captures: shown.Captures}.Compare(s.hearing()) >= 0
-		if hearsAsMuch && !shown.SlowDisk && !placement.Shunned(s.quorum.ZoneOf(shown.Address), stores, orders) {
+		if s.fitToLead(shown) {
 			return shown.Peer
 		}
 	}
 	return ""
+}
+
+func (s *server) shunned(zone string) bool {
+	return zone != "" && placement.Shunned(zone, s.live.Stores(s.roster.Local()), s.orders.Local())
+}
+
+// fitToLead reports whether a peer would have no reason to give the oracle's place back.
+func (s *server) fitToLead(peer quorum.Shown) bool {
+	hearsAsMuch := placement.Hearing{Stores: peer.Stores, Captures: peer.Captures}.Compare(s.hearing()) >= 0
+	return hearsAsMuch && !peer.SlowDisk && !s.shunned(s.quorum.ZoneOf(peer.Address))
 }
 
 // heardControls describes the control nodes that this one has heard, without asking them.

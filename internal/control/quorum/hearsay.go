@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -29,11 +30,35 @@ func (q *Quorum) Show(stores int, h Hearsay) {
 	q.hearsay = h
 }
 
+// A Footing is a placement.Footing.
+type Footing struct {
+	Nearest time.Duration `json:"nearest,omitempty"`
+	Cores   float64       `json:"cores,omitempty"`
+}
+
+// ShowFooting tells the peers this node's.
+func (q *Quorum) ShowFooting(f Footing) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.footing = f
+}
+
+// Nearest returns how long the quicker of the peers' latest hellos took, or 0 if none has just been heard.
+func (q *Quorum) Nearest() (trip time.Duration) {
+	for _, peer := range q.others() {
+		if h := q.hearing(peer); h.fresh() {
+			trip = min(cmp.Or(trip, h.took), h.took)
+		}
+	}
+	return trip
+}
+
 // A Shown is what a peer last gave to Show.
 type Shown struct {
 	Peer, Address string
 	Stores        int
 	Hearsay
+	Footing
 	// SlowDisk says that its disk is much slower than this node's.
 	SlowDisk bool
 }
@@ -45,7 +70,7 @@ func (q *Quorum) Shown() (all []Shown) {
 	q.mu.Unlock()
 	for _, h := range q.freshHellos() {
 		if h.Serving {
-			all = append(all, Shown{h.Peer, h.Address, h.Hears, h.Hearsay, h.SlowestSave >= slow})
+			all = append(all, Shown{h.Peer, h.Address, h.Hears, h.Hearsay, h.Footing, h.SlowestSave >= slow})
 		}
 	}
 	return all
