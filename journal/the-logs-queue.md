@@ -54,3 +54,8 @@ The limit doubles with each change, since it may be the follower's own link that
 
 A batch of under about 300 commits still comes from the oracle itself, so a small cluster has no further hop and no further messages.
 The copies now also have connections of their own. We could not measure a gain from that, but a round should not wait behind the megabytes of a node that catches up.
+
+## Does the log pay on real machines?
+
+**The question.** Stalls on one machine said that the log cuts the lag a hundredfold, but real shared machines are slow rather than stalled. From what size does it pay there?
+Forty-eight real stores on shared VMs, and then twelve, with the log on and off in turn, are the least that can say.

@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,9 +23,11 @@ type Stalls struct {
 	Roles []Role
 	// Median is the length of one stall. The lengths are log-normal, with a p99 ten times as long.
 	Median time.Duration
+	// Percent, unless it is zero, is the share that every node loses instead.
+	Percent int
 }
 
-// String, Set and Type make Stalls a flag, such as store,capture=3ms.
+// String, Set and Type make Stalls a flag, such as store,capture=3ms or control=5ms/75%.
 func (s Stalls) String() string {
 	if len(s.Roles) == 0 {
 		return ""
@@ -32,14 +36,23 @@ func (s Stalls) String() string {
 	for _, role := range s.Roles {
 		names = append(names, string(role))
 	}
-	return strings.Join(names, ",") + "=" + s.Median.String()
+	text := strings.Join(names, ",") + "=" + s.Median.String()
+	if s.Percent > 0 {
+		text += fmt.Sprintf("/%d%%", s.Percent)
+	}
+	return text
 }
 
 // Set reads what String returns.
 func (s *Stalls) Set(text string) error {
 	names, length, _ := strings.Cut(text, "=")
+	length, share, fixed := strings.Cut(length, "/")
 	median, err := time.ParseDuration(length)
-	*s = Stalls{Median: median}
+	percent, _ := strconv.Atoi(strings.TrimSuffix(share, "%"))
+	if fixed && (percent < 1 || percent > 99) {
+		return fmt.Errorf("%q is not a share from 1%% to 99%%, as in control=5ms/75%%", share)
+	}
+	*s = Stalls{Median: median, Percent: percent}
 	for name := range strings.SplitSeq(names, ",") {
 		if err != nil || median < time.Millisecond || !slices.Contains([]Role{Control, Store, Capture}, Role(name)) {
 			return fmt.Errorf("%q is not roles and a length of 1ms or more, such as store=3ms or store,control,capture=30ms", text)
@@ -72,6 +85,7 @@ func (c *Cluster) Stall(ctx context.Context, s Stalls, seed uint64) {
 		nodes := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *Node) bool { return n.Role != role })
 		for rank, i := range order.Perm(len(nodes)) {
 			share, dice := stolenShare((float64(rank)+0.5)/float64(len(nodes))), rand.New(rand.NewPCG(seed, order.Uint64()))
+			share = cmp.Or(float64(s.Percent)/100, share)
 			meanGap := float64(s.Median) * math.Exp(0.5) * (1 - share) / share
 			stalling.Go(func() {
 				for sleep.For(ctx, time.Duration(meanGap*dice.ExpFloat64())) {
