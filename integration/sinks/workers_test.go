@@ -3,16 +3,11 @@
 package sinks
 
 import (
-	"context"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
@@ -41,31 +36,14 @@ func TestWorkersTakeOverALedgerOfTheLastRelease(t *testing.T) {
 	exec(`CREATE DATABASE staging TEMPLATE live`)
 	l.conn = connect(t, url+"live")
 
-	loading, stop := context.WithCancel(t.Context())
-	var load sync.WaitGroup
-	var written atomic.Int64
-	load.Go(func() {
-		for ; loading.Err() == nil; time.Sleep(20 * time.Millisecond) { // Each commit adds 1 to the total.
-			n := written.Add(1)
-			l.commit(t, fmt.Sprint("invoice/", 1+n%20), fmt.Sprintf(`{"amount":%d}`, (n+19)/20))
-		}
-	})
-	defer load.Wait()
+	stop := l.countUp(t)
 	defer stop()
-	closesOn := func() {
-		t.Helper()
-		l.await(fmt.Sprintf(`SELECT max(until_ts) > %d FROM billing_closed_periods`, l.now(t)))
-	}
 	worker := func(more ...string) process {
 		return l.start(t, slices.Concat([]string{"postgres", "--name", "billing", "--partitions", "2"}, l.args, more)...)
 	}
 	fixed := earlier.startBoth()
-	closesOn()
-	const bills = `SELECT string_agg(concat_ws(' ', p, (SELECT sum(amount) FROM invoices_as_of(period_end))), ',' ORDER BY period_end) FROM billing_closed_periods p WHERE until_ts <= `
-	var closed string
-	var through int64
-	must(t, l.conn.QueryRow(t.Context(), `SELECT max(until_ts) FROM billing_closed_periods`).Scan(&through))
-	must(t, l.conn.QueryRow(t.Context(), fmt.Sprint(bills, through)).Scan(&closed))
+	l.closesOn()
+	check := l.noteBills()
 
 	a := worker()
 	a.says("share has changed")
@@ -74,35 +52,35 @@ func TestWorkersTakeOverALedgerOfTheLastRelease(t *testing.T) {
 	for _, p := range fixed {
 		_ = p.Process.Signal(os.Interrupt) // If it has been late with a report, a worker has ended it already.
 		_ = p.Wait()
-		closesOn()
+		l.closesOn()
 	}
 	a.says("copying")
 	b.says("copying")
 
 	// A worker with a copy of the database gets a partition from the only other one, and must give that back.
 	must(t, b.Process.Kill())
-	closesOn()
+	l.closesOn()
 	live := l.args
 	l.args = append(file("amount: bigint"), "--url", url+"staging")
 	worker().exits(1, "give every worker the same destination")
 	l.args = live
-	closesOn()
+	l.closesOn()
 
 	b = worker()
 	b.says("copying")
 	must(t, a.Process.Signal(syscall.SIGSTOP))
-	closesOn()
+	l.closesOn()
 	l.run(t, 0, "pause", "billing")
 	must(t, a.Process.Signal(syscall.SIGCONT))
 	a.says("paused, until")
 	l.run(t, 0, "resume", "billing")
-	closesOn()
+	l.closesOn()
 
 	worker("--resend", "invoices").exits(2, "--until 0")
 	for range 2 {
 		worker("--resend", "invoices", "--until", "0").exits(0, "")
 	}
-	closesOn()
+	l.closesOn()
 
 	// A rolling restart with a new column.
 	l.args = append(file("amount: bigint, id: bigint"), "--url", url+"live")
@@ -110,10 +88,6 @@ func TestWorkersTakeOverALedgerOfTheLastRelease(t *testing.T) {
 	a.exits(0, "")
 	worker()
 	b.exits(1, "tables file")
-	stop()
-	load.Wait()
-	closesOn()
-	l.await(fmt.Sprintf(`SELECT sum(amount) = %d AND count(id) = count(*) FROM invoices_as_of((SELECT max(period_end) FROM billing_closed_periods))`, written.Load()))
-	l.await(fmt.Sprintf(`SELECT count(*) = %d AND sum(amount - coalesce(before_amount, 0)) = count(*) FROM invoices_changes`, written.Load()))
-	l.await(fmt.Sprintf(`SELECT (%s%d) = $$%s$$`, bills, through, closed))
+	check(stop())
+	l.await(`SELECT count(id) = count(*) FROM invoices`)
 }
