@@ -33,6 +33,24 @@ created each manifest before it could, for three minutes. A takeover from a copy
 
 **Sharing is not the default.** Without `--partitions`, a second copy still takes over. The manual has always rolled out an edit that way.
 
+## More partitions for a ledger that exists
+
+Workers did nothing for a ledger that had begun with one partition, and a new database leaves the closed periods behind. Copying the progress to the children is easy, since hash mod N divides exactly.
+In PostgreSQL only the marks needed dividing. The hard part was **a backup from before the split**. The cluster keeps discards by partition, so a restored parent would bill what a child had discarded.
+
+| Option | Verdict |
+|---|---|
+| Children share their parent's origin, and each follows the orders of all its relatives | Rejected. The guards for orders that the cluster has forgotten or lost go by the partition's name, and each would have needed the family tree |
+| Record the split as an order that a restored parent must repeat | Rejected. It is a second mechanism to carry through restores and switchovers |
+| Mark the parents, tell the cluster, and then make the children | Rejected. A backup from between the two commits is a parent that nothing refuses |
+| **The cluster takes the split for a discard that it has no order for, before the one commit** | Chosen |
+
+Every earlier backup is then refused by the guard that was already there, with its documented way forward. It costs a restore of such a backup one flag and a look at the logs.
+A command that is killed between that report and its commit has the live database refused in the same way, once.
+
+The children get new ids, and the parents' names are released. With the names kept, a child would have inherited its parent's count of early discards, which it could never match.
+Kafka was left out because a topic's partitions each have one writer, and Parquet and webhooks because their files and sequences belong to a partition. OpenSearch could follow.
+
 ## The model
 
 `TestWorkersHandPartitionsOver` runs whole workers against control's own rules, in simulated time, through starts, stops, kills, pauses, copies that are no workers, and strangers.

@@ -25,11 +25,11 @@ type billing struct {
 	flags     []string
 }
 
-func startBilling(s *site, t *testing.T, flags ...string) billing {
+func startBilling(s *site, t *testing.T) billing {
 	postgres := outside.StartPostgres(t)
 	server, err := pgx.Connect(t.Context(), postgres.URL)
 	must(t, err)
-	b := billing{t, postgres.URL[:len(postgres.URL)-len("postgres")], filepath.Join(t.TempDir(), "tables.yaml"), server, flags}
+	b := billing{t, postgres.URL[:len(postgres.URL)-len("postgres")], filepath.Join(t.TempDir(), "tables.yaml"), server, nil}
 	b.declare("decimal(4,2)")
 	b.exec(`CREATE DATABASE live`)
 	s.begin("kv", "put", "invoice/1", `{"amount":10}`).succeeds()

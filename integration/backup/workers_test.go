@@ -4,6 +4,8 @@ package backup
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -12,6 +14,7 @@ import (
 )
 
 // The database is set back too, so that the workers must repeat a discard which the new cluster has inherited.
+// The dump is from before the sink was split, and knows nothing of the partition that has made that discard.
 func TestWorkersGoOnInANewCluster(t *testing.T) {
 	t.Parallel()
 	for _, procedure := range []string{"restore", "switchover"} {
@@ -21,7 +24,10 @@ func TestWorkersGoOnInANewCluster(t *testing.T) {
 			s, next := p.primary, p.standby
 			log := p.documented("sink backup")
 			p.documented("backup").succeeds()
-			b := startBilling(s, t, "--partitions", "2")
+			b := startBilling(s, t)
+			s.begin(append(b.args("live"), "--split", "2")...).succeeds()
+			b.exec(`CREATE DATABASE halves TEMPLATE live`)
+			b.flags = []string{"--partitions", "2"}
 			b.run(s, "live", "--discard", "invoice/1").succeeds()
 			workers := func(s *site, database string, more ...string) (both []*command) {
 				for range 2 {
@@ -56,13 +62,21 @@ func TestWorkersGoOnInANewCluster(t *testing.T) {
 				w.kill()
 			}
 			b.declare("decimal(8,2)")
-			both := workers(next, "dump", accept...)
+			both := workers(next, "halves", accept...)
 			next.begin("kv", "put", "invoice/3", `{"amount":3}`).succeeds()
 			both[0].kill()
-			closes(next, "dump")
-			b.wantCount("dump", "invoices_changes WHERE amount = 9999", 0)
-			b.wantCount("dump", "billing_closed_periods WHERE refused > 0", 1)
-			b.wantCount("dump", "invoices_as_of((SELECT max(period_end) FROM billing_closed_periods)) WHERE amount IN (12, 2, 3)", 3)
+			closes(next, "halves")
+			must(t, both[1].Process.Signal(os.Interrupt), both[1].Wait())
+			next.begin(slices.Concat(b.args("halves"), accept, []string{"--split", "4"})...).succeeds()
+			b.flags = []string{"--partitions", "4"}
+			b.run(next, "halves", accept...).succeeds()
+			b.wantCount("halves", "invoices_changes WHERE amount = 9999", 0)
+			b.wantCount("halves", "billing_closed_periods WHERE refused > 0", 1)
+			b.wantCount("halves", "invoices_as_of((SELECT max(period_end) FROM billing_closed_periods)) WHERE amount IN (12, 2, 3)", 3)
+
+			next.begin("sink", "delete", "billing").succeeds()
+			b.flags = nil
+			b.run(next, "dump", accept...).fails(1, "--discards-repeated")
 		})
 	}
 }

@@ -91,15 +91,8 @@ func (l *largeTable) noteBills() (check func(total int64)) {
 	}
 }
 
-// split waits out the seconds for which a process that was killed counts as alive.
 func (l *splitLab) split(database string, from, into int) process {
-	for {
-		p := l.sink(database, "--partitions", fmt.Sprint(from), "--split", fmt.Sprint(into))
-		if _ = p.Wait(); !strings.Contains(p.output(), "killed seconds ago") {
-			return p
-		}
-		time.Sleep(500 * time.Millisecond)
-	}
+	return l.sink(database, "--partitions", fmt.Sprint(from), "--split", fmt.Sprint(into))
 }
 
 func TestALedgerOfTheLastReleaseIsSplitTwiceAmidALoad(t *testing.T) {

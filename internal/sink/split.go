@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 )
@@ -32,6 +33,9 @@ type Splitter interface {
 
 // splitOwner is the Owner of a child that has yet to have an instance.
 const splitOwner = "split"
+
+// stopPatience is longer than the cluster takes a process that has been killed to be alive.
+const stopPatience = client.SinkReportInterval + 2*time.Second
 
 type split struct {
 	client     *client.Client
@@ -88,10 +92,12 @@ func (s *split) holdName() string { return s.cfg.Name + ".split" }
 
 // prepare runs each parent as far as its own checkpoint. That fences all earlier instances, and makes every check of a start.
 func (s *split) prepare(ctx context.Context, open Opener) error {
+	began := time.Now()
 	for i := range s.from {
-		cfg := s.configOf(i, s.from)
-		if err := askIfAlive(ctx, s.client, cfg, 0); hasCode(err, client.SinkAlive) {
-			return fmt.Errorf("%s is running, or was killed seconds ago; nothing has been changed: stop every process of the sink first", cfg.Consumer())
+		for cfg := s.configOf(i, s.from); hasCode(askIfAlive(ctx, s.client, cfg, 0), client.SinkAlive); wait(ctx, standbyPause, nil) {
+			if time.Since(began) > stopPatience {
+				return fmt.Errorf("%s is running; nothing has been changed: stop every process of the sink first", cfg.Consumer())
+			}
 		}
 	}
 	cfg := s.cfg
