@@ -240,9 +240,10 @@ func TestValuesThatCannotWorkAreRefused(t *testing.T) {
 		"image=i,certsSecret=c,sinks.s.kind=kafka," + racks:                                 "set certsSecret for feed-sink-s-0",
 		"image=i,insecure=true," + racks + ",store.racks." + strings.Repeat("r", 50) + "=1": "over 52 characters",
 
-		sinks + "sinks.a_b.kind=kafka,sinks.a-b.kind=kafka":           "a-b and a_b would share",
-		sinks + "sinks.s.kind=webhook":                                "add --outbox=s3://",
-		sinks + "sinks.s.kind=webhook,sinks.s.args={--outbox,/tmp/o}": "add --outbox=s3://",
+		"image=i,certsSecret=c,sinks.s.kind=kafka,sinks.s.workers=2," + racks: "set certsSecret for feed-sink-s-workers",
+		sinks + "sinks.a_b.kind=kafka,sinks.a-b.kind=kafka":                   "a-b and a_b would share",
+		sinks + "sinks.s.kind=webhook":                                        "add --outbox=s3://",
+		sinks + "sinks.s.kind=webhook,sinks.s.args={--outbox,/tmp/o}":         "add --outbox=s3://",
 		// Sinks are checked in order, so these show that the first is taken.
 		sinks + "sinks.s.kind=webhook,sinks.s.args={--outbox,s3://b},sinks.t.kind=webhook": "of the sink t,",
 		sinks + "sinks.s.kind=webhook,sinks.s.args={--outbox=s3://b},sinks.t.kind=webhook": "of the sink t,",

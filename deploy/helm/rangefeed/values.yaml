@@ -62,7 +62,8 @@ capture:
 #     certsSecret: consumer-warehouse
 #     envSecret: aws-credentials  # A Secret of environment variables.
 #     serviceAccount: lake        # Or one that has a role in your cloud.
-#     partitions: 2
+#     partitions: 8
+#     workers: 2                  # Pods that share the partitions. Without this, each partition has a pod.
 #     tables: |                   # The text of its tables file.
 #       ...
 #     resources: {}

@@ -7,10 +7,12 @@
 {{- fail (printf "add --outbox=s3://BUCKET/PREFIX to the args of the sink %s, since its pod has no lasting disk" $sink) }}
 {{- end }}
 {{- $partitions := int ($values.partitions | default 1) }}
-{{- range $partition := until $partitions }}
-{{- $name := printf "%s-sink-%s-%d" $.Release.Name $label $partition }}
+{{- $shared := hasKey $values "workers" }}
+{{- range $partition := until (ternary 1 $partitions $shared) }}
+{{- $name := printf "%s-sink-%s-%s" $.Release.Name $label (ternary "workers" (toString $partition) $shared) }}
 {{- $args := list "sink" $values.kind (printf "--name=%s" $sink) (printf "--capture=%s" (include "rangefeed.captures" $)) }}
-{{- if gt $partitions 1 }}{{ $args = append $args (printf "--partition=%d/%d" $partition $partitions) }}{{ end }}
+{{- if $shared }}{{ $args = append $args (printf "--partitions=%d" $partitions) }}
+{{- else if gt $partitions 1 }}{{ $args = append $args (printf "--partition=%d/%d" $partition $partitions) }}{{ end }}
 {{- $pod := dict "root" $ "role" "sink" "name" $name "args" $args "values" $values "certsSecret" $values.certsSecret }}
 ---
 apiVersion: apps/v1
@@ -19,8 +21,8 @@ metadata:
   name: {{ $name }}
   labels: {{- include "rangefeed.labels" $pod | nindent 4 }}
 spec:
-  replicas: 1
-  # A second copy of a sink ends the first, which Kubernetes would then restart.
+  replicas: {{ ternary $values.workers 1 $shared }}
+  # A second copy of a sink ends the first, which Kubernetes would then restart. So does a worker with a newer tables file.
   strategy: {type: Recreate}
   selector:
     matchLabels: {{- include "rangefeed.labels" $pod | nindent 6 }}
