@@ -9,6 +9,10 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
 var shareLine = regexp.MustCompile(`share has changed.* partitions="?\[([0-9 ]*)\]`)
@@ -64,4 +68,18 @@ func workersComeAndGo(t *trial) {
 	c.expectExit(t, 0, "")
 	t.awaitShares(partitions, a)
 	t.finish(slices.Repeat([]*process{a}, partitions)...)
+}
+
+func TestAWorkerNeedsNoMoreThanTheSinksOwnCertificate(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLabOf(t, cluster.Config{Captures: 1, TLS: true})
+	own, err := l.Issue(certs.Identity{Role: certs.Consumer, Name: "billing", Prefixes: []string{"billing/"}})
+	must(t, err)
+	l.rangefeed(t, "kv", "put", "billing/a", "1", "--control", l.ControlAddrs()[0], "--certs", l.AdminCerts).expectExit(t, 0, "")
+	l.startSink(t, p, "search", "--certs", own, "--partitions", "2").expectExit(t, 1, "may not")
+	l.startSink(t, p, "billing", "--certs", own, "--until", l.now(t).String()).expectExit(t, 0, "")
+	l.startSink(t, p, "billing", "--certs", own, "--split", "2").expectExit(t, 0, "")
+	worker := l.startSink(t, p, "billing", "--certs", own, "--partitions", "2")
+	l.waitForAck(t, "billing.periods", l.now(t), worker)
+	sameRows(t, p.read(t, "billing").rows, map[string]string{"billing/a": "1"})
 }

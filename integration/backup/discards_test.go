@@ -33,7 +33,9 @@ func startBilling(s *site, t *testing.T) billing {
 	b.declare("decimal(4,2)")
 	b.exec(`CREATE DATABASE live`)
 	s.begin("kv", "put", "invoice/1", `{"amount":10}`).succeeds()
-	b.run(s, "live").succeeds()
+	for range 2 { // A slow start begins at its --until, amid a period that will never be closed.
+		b.run(s, "live").succeeds()
+	}
 	b.exec(`CREATE DATABASE dump TEMPLATE live`)
 	s.begin("kv", "put", "invoice/1", `{"amount":9999}`).succeeds()
 	s.begin("kv", "put", "invoice/1", `{"amount":12}`).succeeds()

@@ -4,6 +4,7 @@ package sinks
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
@@ -118,6 +120,7 @@ func TestALedgerOfTheLastReleaseIsSplitTwiceAmidALoad(t *testing.T) {
 	earlier.exits(1, "")
 	l.shows(t, []string{"show", "billing"}, "billing.1", "billing.periods")
 	worker := l.sink("live", "--partitions", "2")
+	l.run(t, 0, "reload", "billing", "invoices")
 	l.closesOn()
 	must(t, worker.Process.Signal(os.Interrupt))
 	worker.exits(0, "")
@@ -132,6 +135,7 @@ func TestALedgerOfTheLastReleaseIsSplitTwiceAmidALoad(t *testing.T) {
 	l.split("live", 2, 6).exits(0, "")
 	l.sink("live", "--partitions", "6")
 	l.sink("live", "--partitions", "6").says("copying")
+	l.run(t, 0, "reload", "billing", "invoices")
 	l.closesOn()
 	check(stop())
 	holds, err := l.feed.Consumers(t.Context())
@@ -200,7 +204,29 @@ func TestThePartitionsOfAPlainTableInheritItsTallies(t *testing.T) {
 	l.exec(`ALTER TABLE invoices ADD extra int, ADD CONSTRAINT once UNIQUE (extra) DEFERRABLE`)
 	l.split("live", 1, 3).exits(1, "ties rows together")
 	l.exec(`ALTER TABLE invoices DROP extra`)
+
+	// The sink is so far behind that only its own keys have their history.
+	l.commit(t, "invoice/3", `{"amount":5}`)
+	behind, control := l.now(t), l.Controls[0]
+	usual := slices.Clip(control.Args)
+	restart := func(flags ...string) {
+		control.Kill()
+		control.Args = append(usual, flags...)
+		must(t, control.Start(), control.WaitHealthy(t.Context()))
+	}
+	restart("--gc-ttl=2s")
+	eventually(t, func() error {
+		_, err := l.feed.Audit(t.Context(), behind, behind+1, client.Keys{Prefix: []byte("other/")})
+		if errors.As(err, new(*client.ResumeTooOldError)) {
+			return nil
+		}
+		return errors.Join(err, errors.New("the other keys still have their history"))
+	})
+	restart()
 	l.split("live", 1, 3).exits(0, "")
+	if holds, err := l.feed.Consumers(t.Context()); len(holds) != 4 || err != nil {
+		t.Errorf("the holds are %v (%v), want those of three partitions and of the periods", holds, err)
+	}
 	for id := range 30 { // Whichever partition has the keys of the marks, the others must not look for them.
 		l.commit(t, fmt.Sprint("invoice/", id), []string{"", "", `{"amount":3}`}[id%3])
 	}

@@ -141,7 +141,7 @@ func (s *split) checkParent(ctx context.Context, name string, p Progress) error 
 		return fmt.Errorf("%s has %d dead letters, which must be settled first", name, len(p.Letters))
 	case len(p.Repeating) > 0 || slices.ContainsFunc(orders.Discards, isAhead):
 		return fmt.Errorf("%s has been restored and has discards to repeat, so run the sink as before until it has caught up", name)
-	case p.Loading || p.Formerly != "":
+	case p.Loading || p.ReloadsAny() || p.Formerly != "":
 		return fmt.Errorf("%s has work to finish, so run the sink as before until it has", name)
 	}
 	return nil
@@ -150,12 +150,14 @@ func (s *split) checkParent(ctx context.Context, name string, p Progress) error 
 // announce comes last before the destination commits the split.
 func (s *split) announce(ctx context.Context) error {
 	held := slices.MinFunc(s.parents, func(a, b Progress) int { return cmp.Compare(a.Checkpoint, b.Checkpoint) }).Checkpoint
+	// A hold that is made for a sink gets the keys of that sink's own. The cluster may have no other history from then.
+	first := client.SinkReport{Name: s.configOf(0, s.from).Consumer(), Destination: s.parents[0].Destination, Started: s.at}
 	follower, err := s.client.Consumer(ctx, s.cfg.Name+s.needs.FollowerSuffix)
 	if err == nil {
-		err = s.client.Ack(ctx, s.holdName(), min(held, follower.TS))
+		err = s.client.AckAsSink(ctx, s.holdName(), min(held, follower.TS), first)
 	}
 	if errors.Is(err, client.ErrNoConsumer) || errors.As(err, new(*client.ResumeTooOldError)) {
-		err = s.client.Ack(ctx, s.holdName(), held)
+		err = s.client.AckAsSink(ctx, s.holdName(), held, first)
 	}
 	for i := 0; i < s.from && err == nil && s.needs.EveryVersion; i++ {
 		question := questionOf(s.configOf(i, s.from).Consumer(), s.parents[i])
@@ -177,7 +179,7 @@ func (s *split) passNames(ctx context.Context, children []Progress) error {
 		}
 	}
 	if err == nil {
-		err = s.client.Ack(ctx, s.cfg.Name+s.needs.FollowerSuffix, held.TS)
+		err = s.handOn(ctx, s.cfg.Name+s.needs.FollowerSuffix, held.TS)
 	}
 	if err == nil || errors.As(err, new(*client.ResumeTooOldError)) { // The sink will say so, if it still needs that history.
 		err = s.client.DeleteConsumer(ctx, s.holdName())
@@ -204,5 +206,10 @@ func (s *split) passName(ctx context.Context, i int, child Progress, held client
 	if err := report.send(ctx); err != nil {
 		return err
 	}
-	return s.client.Ack(ctx, cfg.Consumer(), held)
+	return s.handOn(ctx, cfg.Consumer(), held)
+}
+
+// handOn gives a name a hold of the keys that the split holds.
+func (s *split) handOn(ctx context.Context, name string, ts client.Timestamp) error {
+	return s.client.AckAsSink(ctx, name, ts, client.SinkReport{Name: s.holdName()})
 }
