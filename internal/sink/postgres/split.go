@@ -7,9 +7,9 @@ import (
 	"maps"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -109,7 +109,7 @@ func (w *writer) split(ctx context.Context, divide func([]sink.Progress) ([]sink
 // divideMarks is given a copy of its parent's marks for each child. It leaves a key only to the child that has it, and gives each
 // its own tallies. If a parent's rows do not add up to its tallies, its children's are off by as much, so that each finds the damage.
 func (w *writer) divideMarks(ctx context.Context, t *table, children []map[string]tableMarks) error {
-	childOf := func(key []byte) int { return int(change.PartitionOf(t.decodeKey(key), uint32(len(children)))) }
+	childOf := func(key []byte) int { return int(xxhash.Sum64(t.decodeKey(key)) % uint64(len(children))) }
 	own, parents := make([]census, len(children)), make([]census, len(w.partitions))
 	if !w.d.balances() {
 		var key []byte
