@@ -82,6 +82,8 @@ type RefusedError struct {
 	// Code is the error code of the HTTP API, if the node gave one.
 	Code    string
 	Message string
+
+	denied bool // The certificate may not make the call.
 }
 
 func (e *RefusedError) Error() string { return e.Message }
@@ -139,7 +141,7 @@ func classify(address string, err error) error {
 	case codes.NotFound:
 		return ErrNoConsumer
 	case codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated:
-		return &RefusedError{Code: refusal.GetCode(), Message: s.Message()}
+		return &RefusedError{Code: refusal.GetCode(), Message: s.Message(), denied: s.Code() == codes.PermissionDenied}
 	case codes.Unimplemented:
 		return &RefusedError{Message: address + " does not serve the feed: give the address of a capture node"}
 	}

@@ -80,7 +80,9 @@ func (c *Client) manageSinks(ctx context.Context, name string, order pb.ManageSi
 
 func (c *Client) askToManage(ctx context.Context, req *pb.ManageSinksRequest) (records SinkRecords, _ error) {
 	resp, err := call(ctx, c, pb.FeedClient.ManageSinks, req)
-	if err != nil {
+	if refused, ok := errors.AsType[*RefusedError](err); ok && refused.denied { // A node of an earlier release denies the call to everybody.
+		return records, fmt.Errorf("%w: this needs an admin's certificate, and a cluster whose upgrade has been finalized", err)
+	} else if err != nil {
 		return records, orNoSinkOrders(err)
 	}
 	err = json.Unmarshal(resp.Json, &records)

@@ -40,7 +40,8 @@ We found one more by reading. A group at its limit of workers refused the next f
   The stores likewise read a snapshot's rows once for each worker. The cure is to give the router and the index a set of slots, which needs histories that can name one.
 - The lease rests on clocks that run at about the same rate. The epoch does not, and it is the only protection for a change that a paused worker has in hand.
 - Each worker causes up to two writes a second of control's record of holds. Writes that wait together share one.
-- A first report that arrives after its group was deleted creates the group again. It has no count of deletions, as acknowledgements do.
+- A first report names the count of deletions, as acknowledgements do. Without that, a late one made a deleted group again, and its next workers got no snapshot.
+- A plain acknowledgement of a group's name is refused. It used to move all slots, so a worker that kept the call from a plain reader made the others skip changes.
 
 ## What was measured
 

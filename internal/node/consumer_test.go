@@ -115,6 +115,9 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 	_, audit := feed.Audit(c.ctx, from, until, client.Keys{})
 	impostor := feed.ReportSink(c.ctx, client.SinkReport{Name: "billing", State: client.SinkRunning})
 	excuse := feed.ReportSink(c.ctx, client.SinkReport{Name: "search", State: client.SinkRunning, Intervals: map[string]time.Duration{"billing": time.Hour}})
+	if _, err := feed.PauseSink(c.ctx, "billing"); errors.Is(err, client.ErrNoSinkOrders) || !strings.Contains(fmt.Sprint(err), "admin's certificate") {
+		t.Errorf("a consumer that pauses a sink is told: %v", err)
+	}
 	_, othersGroup := feed.JoinAsMember(c.ctx, client.Group{Name: "billing", Keys: client.Keys{Prefix: []byte("load/")}, IfNew: client.BeginNow})
 	_, othersKeys := feed.JoinAsMember(c.ctx, client.Group{Name: "search.all", IfNew: client.BeginNow})
 	for i, err := range []error{othersGroup, othersKeys, oneTooMany, read, audit, feed.Ack(c.ctx, "billing", until), feed.DeleteConsumer(c.ctx, "billing"), impostor, excuse} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 
@@ -68,6 +69,9 @@ func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS, at timel
 			}
 		}
 		hold, err := s.cfg.Control.AckBy(ctx, name, ts, at.Loaded, by, deletions)
+		if refused, _ := errors.AsType[*uplink.RefusedError](err); refused != nil && strings.HasPrefix(refused.Message, pb.ErrNameTaken.Error()) {
+			return nameTaken(refused.Message)
+		}
 		c = describeConsumer(hold, now)
 		return err
 	})

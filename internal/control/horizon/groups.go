@@ -35,6 +35,9 @@ const (
 // ErrNoGroup refuses a report for a name that does not exist.
 var ErrNoGroup = errors.New("no such group")
 
+var errAckOfGroup = fmt.Errorf("%w: it is a consumer group's, and one worker's checkpoint says nothing of the other workers' keys; "+
+	"acknowledge through the worker, or to skip changes, delete the group and start its workers with if_new set to a timestamp", pb.ErrNameTaken)
+
 // ErrGroupLimit is wrapped by the refusal of one group too many.
 var ErrGroupLimit = errors.New("over the limit")
 

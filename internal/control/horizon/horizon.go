@@ -168,6 +168,9 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 
 func ack(r *pb.HorizonRecord, name string, ts timestamp.TS, keys *pb.HeldKeys) (at timestamp.TS, ok bool, err error) {
 	old := Find(r, name)
+	if old.GetGroup() != nil && uint64(ts) > old.Ts {
+		return 0, false, errAckOfGroup
+	}
 	partialThrough := old.GetPartialThrough()
 	if uint64(ts) > partialThrough {
 		partialThrough = 0

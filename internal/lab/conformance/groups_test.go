@@ -86,6 +86,10 @@ func TestWorkersOverHTTPHandSlotsOverAtACheckpointAndCannotMoveEachOthers(t *tes
 	s.call(s.capture, report+"c&partition=0/2").names(400, "partition")
 	s.call(s.capture, report+"b&epoch=%d&done=%d", b.Epoch, s.now()+3_600_000<<18).names(400, "ahead")
 	s.call(s.capture, "GET /v1/feed?prefix=load/&consumer=eta").is(409)
+	before := checkpoint()
+	if s.call(s.capture, `POST /v1/consumers/eta/ack {"ts":"%d"}`, s.now()).names(409, "through the worker"); checkpoint() != before {
+		t.Error("a plain acknowledgement has moved every worker's slots")
+	}
 	s.call(s.capture, "GET /v1/feed?from=1&slots=!").names(400, "slots")
 
 	feed := must(client.New(client.Config{Addresses: s.CaptureAddrs()}))
