@@ -30,7 +30,7 @@ func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*
 	defer os.Remove(probe.Name())
 	defer probe.Close()
 	own, threads := threadsOf(os.Getpid()), make([]map[string]threadTimes, len(nodes))
-	for began, idle := r.Now(), idleTime(); sleep.For(ctx, strainInterval); {
+	for began, cores := r.Now(), readCores(); sleep.For(ctx, strainInterval); {
 		syncing := r.Now()
 		if _, err := probe.WriteAt([]byte{0}, 0); err != nil {
 			return err
@@ -46,9 +46,10 @@ func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*
 		}
 		before := own
 		own = threadsOf(os.Getpid())
-		wasIdle, length := idle, strain.Return-began
-		idle = idleTime()
-		strain.Lost = forWantOfCores(max(strain.Lost, lostBetween(before, own, length)), idle-wasIdle, length)
+		were, length := cores, strain.Return-began
+		cores = readCores()
+		strain.Lost = forWantOfCores(max(strain.Lost, lostBetween(before, own, length)), cores.idle-were.idle, length)
+		strain.Lost = withStolen(strain.Lost, cores.busy-were.busy, cores.stolen-were.stolen, length)
 		strain.Lost = max(strain.Lost, strain.Return-syncing-usualSync)
 		r.Update(func(h *history.History) { h.Strains = append(h.Strains, strain) })
 		began = strain.Return
@@ -62,22 +63,38 @@ func forWantOfCores(waited, idle, interval time.Duration) time.Duration {
 	return time.Duration(float64(waited) * min(max(1-float64(idle)/float64(interval), 0), 1))
 }
 
-// idleTime sums how long the cores that this process may use have been idle.
-func idleTime() (idle time.Duration) {
-	const jiffy = 10 * time.Millisecond
+// withStolen adds what the host of a virtual machine took to the time that was lost in an interval. The kernel
+// takes a thread to be running meanwhile, so none of that shows as waiting. It slows the rest of the interval by its share.
+func withStolen(lost, busy, stolen, interval time.Duration) time.Duration {
+	return lost + time.Duration(float64(interval-lost)*float64(stolen)/float64(max(busy+stolen, interval)))
+}
+
+// coreTimes are sums over some cores. A core's time is stolen while it has work, and its host runs something else.
+type coreTimes struct{ busy, idle, stolen time.Duration }
+
+// readCores returns the times of the cores that this process may use.
+func readCores() coreTimes {
 	status, _ := os.ReadFile("/proc/self/status")
-	_, mask, _ := strings.Cut(string(status), "Cpus_allowed:")
+	stat, _ := os.ReadFile("/proc/stat")
+	return parseCores(string(status), string(stat))
+}
+
+func parseCores(status, stat string) (sum coreTimes) {
+	const jiffy = 10 * time.Millisecond
+	_, mask, _ := strings.Cut(status, "Cpus_allowed:")
 	mask, _, _ = strings.Cut(mask, "\n")
 	allowed, known := new(big.Int).SetString(strings.ReplaceAll(strings.TrimSpace(mask), ",", ""), 16)
-	stat, _ := os.ReadFile("/proc/stat")
-	for line := range strings.Lines(string(stat)) {
-		var core, busy, asleep, onDisk int
-		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d", &core, &busy, &busy, &busy, &asleep, &onDisk)
+	for line := range strings.Lines(stat) {
+		var core int
+		var user, nice, system, asleep, onDisk, hard, soft, stolen time.Duration
+		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &asleep, &onDisk, &hard, &soft, &stolen)
 		if all := strings.HasPrefix(line, "cpu "); known && err == nil && !all && allowed.Bit(core) == 1 {
-			idle += time.Duration(asleep+onDisk) * jiffy
+			sum.busy += (user + nice + system + hard + soft) * jiffy
+			sum.idle += (asleep + onDisk) * jiffy
+			sum.stolen += stolen * jiffy
 		}
 	}
-	return idle
+	return sum
 }
 
 // threadTimes are how long a thread has had a core, and how long it has waited for one.
