@@ -13,6 +13,8 @@ import (
 const (
 	// pushTimeout bounds a call of the pusher's. It looks for another store long before that.
 	pushTimeout = time.Second
+	// pushReadTime is how long a store reads for one call, after which it answers with what it has.
+	pushReadTime = 100 * time.Millisecond
 	// locateTimeout is long, since a slow control would have to do the work again. A silent node is passed over far sooner.
 	locateTimeout = 10 * time.Second
 )
@@ -25,6 +27,12 @@ func (s *store) Push(call *push.Call) {
 		answers, _ := s.sendPushes(ctx, call) // The pusher tries again.
 		s.do(func() { s.host.Pushed(call, answers) })
 	})
+}
+
+// TimePushReads implements replica.Env.
+func (*store) TimePushReads() func() bool {
+	began := time.Now()
+	return func() bool { return time.Since(began) > pushReadTime }
 }
 
 // Locate implements replica.Env.

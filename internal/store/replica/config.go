@@ -23,6 +23,8 @@ type Env interface {
 	Sync(wait func())
 	// Read calls read elsewhere.
 	Read(read func())
+	// TimePushReads returns a function that reports, within Read, whether the pushes that have just come have been read for long enough.
+	TimePushReads() (enough func() bool)
 	// LookUp calls read elsewhere, and then finish as an input of the host.
 	LookUp(read, finish func())
 	// Push gives the call's pushes to Host.Push on its store, and at last calls Host.Pushed.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/rangefeed/rangefeed/internal/store/admission"
-	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/parts"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/push"
@@ -61,11 +60,7 @@ func (ps *pushes) pushed(call *push.Call, answers []txn.Status) {
 
 // answer implements [Host.Push].
 func (ps *pushes) answer(pushes []txn.Push, done func([]txn.Status)) {
-	type read struct {
-		answer *txn.Status
-		run    func(engine.Reader) (txn.Status, error)
-	}
-	var reads []read
+	var reads []txn.PushRead
 	answers := make([]txn.Status, len(pushes))
 	ps.counts.PushesAnswered += uint64(len(pushes))
 	for i, p := range pushes {
@@ -77,7 +72,7 @@ func (ps *pushes) answer(pushes []txn.Push, done func([]txn.Status)) {
 		pushed := ps.scheduler.viewOf(r).Push(p)
 		answers[i] = pushed.Status
 		if pushed.Read != nil {
-			reads = append(reads, read{&answers[i], pushed.Read})
+			reads = append(reads, txn.PushRead{Push: &pushes[i], Read: pushed.Read, Answer: &answers[i]})
 		}
 		if pushed.Seal != nil {
 			ps.parts.Seal(pushed.Seal)
@@ -90,13 +85,9 @@ func (ps *pushes) answer(pushes []txn.Push, done func([]txn.Status)) {
 		done(answers)
 		return
 	}
-	view := ps.storage.disk.View()
+	view, horizon, enough := ps.storage.disk.View(), ps.clock.Horizon, ps.env.TimePushReads()
 	ps.env.Read(func() {
-		for _, r := range reads {
-			var err error
-			*r.answer, err = r.run(view)
-			ps.must(err)
-		}
+		ps.must(txn.ReadPushes(reads, view, horizon, enough))
 		view.Close()
 		done(answers)
 	})

@@ -3,7 +3,6 @@ package txn
 import (
 	"fmt"
 
-	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -203,22 +202,19 @@ func (r *Range) pushAnchor(p Push) Pushed {
 		}
 		return Pushed{Status: disowned, Seal: l.anchor}
 	}
-	tooOld, horizon := p.Start <= r.Table.barred, r.Horizon
+	tooOld := p.Start <= r.Table.barred
 	undecided.Decided = tooOld
 	if r.untouchedSince(key, p.Start) {
 		return Pushed{Status: undecided, Abandoned: !tooOld}
 	}
-	return Pushed{Abandoned: !tooOld, Read: func(view engine.Reader) (Status, error) {
-		cursor := mvcc.NewCursor(view, [][]byte{key}, p.Start, horizon)
-		rec := readRecord(&cursor, key, p.Start)
-		err := cursor.Close()
-		switch {
+	return Pushed{Abandoned: !tooOld, Read: func(cursor *mvcc.Cursor) Status {
+		switch rec := readRecord(cursor, key, p.Start); {
 		case rec.digest == p.Digest:
-			return Status{MinCommit: rec.stamp, Decided: true, Commit: rec.stamp}, err
+			return Status{MinCommit: rec.stamp, Decided: true, Commit: rec.stamp}
 		case rec.barsAnchor():
-			return disowned, err
+			return disowned
 		}
-		return undecided, err
+		return undecided
 	}}
 }
 

@@ -255,9 +255,8 @@ func (l *leader) push(p Push) Status {
 	if pushed.Read == nil {
 		return pushed.Status
 	}
-	status, err := pushed.Read(l.Applier.Engine)
-	l.check(err)
-	return status
+	l.check(ReadPushes([]PushRead{{&p, pushed.Read, &pushed.Status}}, l.Applier.Engine, l.Horizon, func() bool { return false }))
+	return pushed.Status
 }
 
 func describeStatus(s Status) string {
