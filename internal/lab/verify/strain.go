@@ -79,6 +79,12 @@ func readCores() coreTimes {
 	return parseCores(string(status), string(stat))
 }
 
+// stolenSince says how much the host has stolen since c was read.
+func (c coreTimes) stolenSince() string {
+	now := readCores()
+	return fmt.Sprintf("meanwhile the cores worked for %s, and their host stole %s", now.busy-c.busy, now.stolen-c.stolen)
+}
+
 func parseCores(status, stat string) (sum coreTimes) {
 	const jiffy = 10 * time.Millisecond
 	_, mask, _ := strings.Cut(status, "Cpus_allowed:")
@@ -86,12 +92,12 @@ func parseCores(status, stat string) (sum coreTimes) {
 	allowed, known := new(big.Int).SetString(strings.ReplaceAll(strings.TrimSpace(mask), ",", ""), 16)
 	for line := range strings.Lines(stat) {
 		var core int
-		var user, nice, system, asleep, onDisk, hard, soft, stolen time.Duration
+		var user, nice, system, asleep, onDisk, hard, soft, stolen int
 		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &asleep, &onDisk, &hard, &soft, &stolen)
 		if all := strings.HasPrefix(line, "cpu "); known && err == nil && !all && allowed.Bit(core) == 1 {
-			sum.busy += (user + nice + system + hard + soft) * jiffy
-			sum.idle += (asleep + onDisk) * jiffy
-			sum.stolen += stolen * jiffy
+			sum.busy += time.Duration(user+nice+system+hard+soft) * jiffy
+			sum.idle += time.Duration(asleep+onDisk) * jiffy
+			sum.stolen += time.Duration(stolen) * jiffy
 		}
 	}
 	return sum

@@ -294,8 +294,17 @@ func trial(ctx context.Context, cfg Config, dir string, w *clients.Workload, rig
 	}
 	defer t.End()
 	say("hostile writers, and no fault")
+	cores := readCores()
 	t.FillStores()
 	t.Besiege()
+	say(cores.stolenSince())
+	for _, n := range rig.Captures { // The verdict says only for how long.
+		for line := range strings.Lines(n.LogTail()) {
+			if strings.Contains(line, "the checkpoint is behind") {
+				say(n.Name + ": " + strings.TrimSpace(line))
+			}
+		}
+	}
 	if !t.AwaitCalm("the hostile writers had stopped") {
 		return nil
 	}
