@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -211,6 +212,27 @@ func TestAnAbsentAnchorIsBarredBeforeItAnswers(t *testing.T) {
 				t.Error("the late part was locked")
 			}
 		})
+	}
+}
+
+// A sealed part holds the checkpoint until its absent anchor is barred. Abandoned two-phase transactions hold nothing up.
+func TestAnAbsentAnchorIsBarredBeforeAbandonedTransactionsAreCleanedUp(t *testing.T) {
+	c := newPartsRig(t)
+	c.limits.Admission.Window = 1 // As in a busy store, cleaning up then gets only the turns that keep it from starving.
+	c.right.losePower(0)
+	c.right.start()
+	c.run(time.Second)
+	c.lead("z", 2)
+	tx, abandoned := c.inParts("a", "z"), make([]txn.Push, 100)
+	first := tx.vote(0)
+	for i := range abandoned {
+		abandoned[i] = txn.Push{ID: txn.ID{Start: c.now(), Primary: fmt.Sprint("y", i)}, Abandoned: true}
+	}
+	c.right.host.Push(abandoned, func([]txn.Status) {})
+	c.hangUp(c.left)
+	c.expectOutcome(first, 0)
+	if left := len(c.right.host.pushes.expiring); left < len(abandoned)/2 {
+		t.Errorf("the part has waited until only %d of %d were left", left, len(abandoned))
 	}
 }
 

@@ -100,7 +100,7 @@ func (ps *pushes) expire(p txn.Push) {
 		return
 	}
 	class := admission.Cleanup
-	if id.Start <= ps.clock.Horizon { // Pushes may give it no bound meanwhile, and then it holds the checkpoint.
+	if id.Sequenced() || id.Start <= ps.clock.Horizon { // Pushes may give it no bound meanwhile, and then it holds the checkpoint.
 		class = admission.Feed
 	}
 	ps.expiring[id] = true
