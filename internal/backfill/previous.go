@@ -41,19 +41,23 @@ func (e *UnansweredError) Unwrap() error { return e.Err }
 // Previous returns the value that each of some committed changes replaced. It
 // is nil where there was none, and empty but not nil for an empty value. The
 // changes must be above the horizon. If there are several and their values
-// exceed Config.PreviousBytes, it returns ErrTooLarge.
+// exceed both Config.PreviousBytes and twice the changes' own size, it returns ErrTooLarge.
 func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
-	return c.previous(ctx, changes, nil)
+	size := 0
+	for _, r := range changes {
+		size += len(r)
+	}
+	return c.previous(ctx, changes, nil, max(c.cfg.PreviousBytes, 2*size))
 }
 
 // Originals is Previous for changes above at, with nil in place of the values that were written after at.
 // So it gives a key's value as of at for its first change since then, even if at is below the horizon.
 func (c *Client) Originals(ctx context.Context, changes []change.Record, at timestamp.TS) ([][]byte, error) {
-	return c.previous(ctx, changes, new(uint64(at)))
+	return c.previous(ctx, changes, new(uint64(at)), c.cfg.PreviousBytes)
 }
 
-func (c *Client) previous(ctx context.Context, changes []change.Record, writtenBy *uint64) ([][]byte, error) {
-	l := &lookup{Client: c, writtenBy: writtenBy, changes: changes, values: make([][]byte, len(changes))}
+func (c *Client) previous(ctx context.Context, changes []change.Record, writtenBy *uint64, maxBytes int) ([][]byte, error) {
+	l := &lookup{Client: c, writtenBy: writtenBy, maxBytes: int64(maxBytes), changes: changes, values: make([][]byte, len(changes))}
 	for i := range changes {
 		l.later = append(l.later, i)
 	}
@@ -90,6 +94,7 @@ func (c *Client) previous(ctx context.Context, changes []change.Record, writtenB
 type lookup struct {
 	*Client
 	writtenBy *uint64
+	maxBytes  int64
 	changes   []change.Record
 	values    [][]byte
 	bytes     atomic.Int64 // Of values.
@@ -137,7 +142,7 @@ func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round 
 				if l.values[i] = resp.GetValues()[n]; l.values[i] == nil {
 					l.values[i] = []byte{}
 				}
-				if limit := int64(l.cfg.PreviousBytes); limit > 0 && len(l.changes) > 1 && l.bytes.Add(int64(len(l.values[i]))) > limit {
+				if l.cfg.PreviousBytes > 0 && len(l.changes) > 1 && l.bytes.Add(int64(len(l.values[i]))) > l.maxBytes {
 					return ErrTooLarge
 				}
 			case pb.PreviousResponse_OUTCOME_ABSENT:

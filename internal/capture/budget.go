@@ -41,7 +41,8 @@ const (
 	// valuesPatience is far above a read from a busy disk, and about as long as a failover.
 	valuesPatience = time.Second
 	// A feed's own lookup of previous values may return one part in lookupShare of the heap.
-	lookupShare = 256
+	lookupShare                       = 256
+	wideBatchShare, maxWideBatchBytes = 512, 8 << 20
 )
 
 // The bounds on what one store may send ahead of capture's reading.
@@ -72,6 +73,11 @@ func (cfg Config) cursors(s *shard.Shard, sub cursor.Subscription, history curso
 }
 
 func (cfg Config) joinBytes() int { return int(heapBytes(cfg.Memory) / joinShare) }
+
+// wideBatchBytes is for each of twelve batches, whose previous values may take twice as much again.
+func (cfg Config) wideBatchBytes() int {
+	return int(min(heapBytes(cfg.Memory)/wideBatchShare, maxWideBatchBytes))
+}
 
 // previousBytes bounds the values that one lookup returns.
 func (cfg Config) previousBytes() int {

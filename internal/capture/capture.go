@@ -72,8 +72,8 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	c.started = make(chan struct{})
 	c.front, err = serve.New(n, serve.Config{
 		Control: uplink.ForFeeds{Link: link}, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline, Unanswered: c.unanswered,
-		WithoutQuorum: c.withoutQuorum,
-		OpenPrevious:  func(follow bool) serve.KeptValues { return c.current.Load().previous.Open(follow) },
+		WithoutQuorum: c.withoutQuorum, Limits: serve.Limits{WideBatchBytes: cfg.wideBatchBytes()},
+		OpenPrevious: func(follow bool) serve.KeptValues { return c.current.Load().previous.Open(follow) },
 	})
 	if err != nil {
 		return err

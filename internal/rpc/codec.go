@@ -12,8 +12,8 @@ import (
 // codec lets a message with its own Marshal and Unmarshal methods, as TiKV's
 // have, bypass protobuf's reflection. The slice that Marshal returns must not
 // change afterwards. Unmarshal owns the slice that it is given, and may keep it.
-// A message sent in bulk may have MarshalPooled and UnmarshalFrames instead, to
-// reuse its buffers. A mem.BufferSlice is a message that is encoded already.
+// A message sent in bulk may have MarshalFrames and UnmarshalFrames instead, to
+// reuse or share its buffers. A mem.BufferSlice is a message that is encoded already.
 type codec struct{}
 
 var standard = encoding.GetCodecV2(proto.Name)
@@ -70,9 +70,10 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	if frames, ok := v.(mem.BufferSlice); ok {
 		return frames, nil
 	}
-	if m, ok := v.(interface{ MarshalPooled() (mem.Buffer, error) }); ok {
-		b, err := m.MarshalPooled()
-		return mem.BufferSlice{b}, err
+	if m, ok := v.(interface {
+		MarshalFrames() (mem.BufferSlice, error)
+	}); ok {
+		return m.MarshalFrames()
 	}
 	if m, ok := v.(interface{ Marshal() ([]byte, error) }); ok {
 		b, err := m.Marshal()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -63,18 +62,18 @@ func NewFeedSum(s change.Sum) *FeedSum { return &FeedSum{Count: s.Count, Digest:
 // Decode returns the count and digest.
 func (s *FeedSum) Decode() change.Sum { return change.Sum{Count: s.GetCount(), Digest: s.GetDigest()} }
 
-// MarshalPooled is what package rpc's codec calls. gRPC's own would round the
+// MarshalFrames is what package rpc's codec calls. gRPC's own would round the
 // buffer up to a megabyte, which every stalled reader would then hold.
-func (m *FeedBatch) MarshalPooled() (mem.Buffer, error) {
+func (m *FeedBatch) MarshalFrames() (mem.BufferSlice, error) {
 	size := proto.Size(m)
 	if size < minPooledBytes || size > maxPooledBytes {
 		b, err := proto.Marshal(m)
-		return mem.SliceBuffer(b), err
+		return mem.BufferSlice{mem.SliceBuffer(b)}, err
 	}
 	buf := batchBuffers.Get(size)
 	var err error
 	*buf, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buf)[:0], m)
-	return mem.NewBuffer(buf, &batchBuffers), err
+	return mem.BufferSlice{mem.NewBuffer(buf, &batchBuffers)}, err
 }
 
 // Buffers are pooled in steps of minPooledBytes.
@@ -99,26 +98,15 @@ func (p *bufferPool) Put(buf *[]byte) { p[cap(*buf)/minPooledBytes].Put(buf) }
 // Unmarshal leaves m.Rows and m.Changes pointing into data, which saves copying the bulk
 // of the feed.
 func (m *FeedBatch) Unmarshal(data []byte) error {
-	const rowsField, changesField = 2, 4
-	for len(data) > 0 {
-		field, kind, n := protowire.ConsumeField(data)
-		if n < 0 {
-			return protowire.ParseError(n)
+	return unmarshalInPlace(data, m, func(field protowire.Number) *[]byte {
+		switch field {
+		case batchRowsField:
+			return &m.Rows
+		case batchChangesField:
+			return &m.Changes
 		}
-		if (field == rowsField || field == changesField) && kind == protowire.BytesType {
-			_, _, tagBytes := protowire.ConsumeTag(data)
-			block, _ := protowire.ConsumeBytes(data[tagBytes:])
-			if field == rowsField {
-				m.Rows = slices.Clip(block)
-			} else {
-				m.Changes = slices.Clip(block)
-			}
-		} else if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(data[:n], m); err != nil {
-			return err
-		}
-		data = data[n:]
-	}
-	return nil
+		return nil
+	})
 }
 
 // Name returns the cause as the API writes it, such as "no_quorum".

@@ -74,11 +74,14 @@ type slice struct {
 	samples [][]byte
 	stopgap bool // It covers less than its query, because its spool was not ready.
 	err     error
+	// borrowed is the memory of the changes, if that is to go back to the source.
+	borrowed *change.Block
+	source   *Source
 }
 
 func (s *Source) fetch(q query) *slice {
 	ctx, stop := context.WithCancelCause(context.Background())
-	sl := &slice{query: q, stop: stop, ready: make(chan struct{}), done: make(chan struct{})}
+	sl := &slice{source: s, query: q, stop: stop, ready: make(chan struct{}), done: make(chan struct{})}
 	go sl.run(ctx, s)
 	return sl
 }
@@ -92,7 +95,9 @@ func (sl *slice) changes() (_ change.Block, held bool) {
 
 func (sl *slice) close() {
 	sl.stop(nil)
-	<-sl.done
+	if <-sl.done; sl.borrowed != nil {
+		sl.source.idleSlices.Put(sl.borrowed)
+	}
 }
 
 func (sl *slice) run(ctx context.Context, s *Source) {
@@ -128,6 +133,7 @@ func (sl *slice) run(ctx context.Context, s *Source) {
 		case <-patience.C:
 			if s.replayMemory.waiting() > 0 {
 				sl.held.Store(nil)
+				sl.borrowed = nil // Its reader may be amid a batch.
 				return
 			}
 		}
@@ -152,7 +158,14 @@ func (sl *slice) answer(ctx context.Context, s *Source) (changes change.Block) {
 			return changes
 		}
 	}
-	changes, sl.through, sl.err = sp.cut(sl.query)
+	var buf change.Block
+	if size := int(min(int64(q.maxBytes), sp.bytes)); size == s.maxSliceBytes() {
+		sl.borrowed = s.idleSlices.Get().(*change.Block)
+		buf = *sl.borrowed
+	} else {
+		buf = make(change.Block, 0, size)
+	}
+	changes, sl.through, sl.err = sp.cut(sl.query, buf)
 	return changes
 }
 

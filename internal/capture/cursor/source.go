@@ -60,6 +60,7 @@ type Source struct {
 	sifting chan struct{}
 
 	wide          chan []byte // The idle buffers for WideCursors, nil until first used.
+	idleSlices    sync.Pool   // The memory of the largest. To clear new memory for each would take as long as to fill it.
 	replayMemory  turns
 	spoolTurn     turns // To fill a spool.
 	replayedBytes atomic.Uint64
@@ -76,6 +77,7 @@ type Source struct {
 func NewSource(cfg Config) *Source {
 	s := &Source{cfg: cfg, wide: make(chan []byte, cfg.WideCursors), replayMemory: turns{free: cfg.ReplayBytes}, spoolTurn: turns{free: 1}}
 	s.router, s.sifting = newRouter(cfg.Shard), make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
+	s.idleSlices.New = func() any { return new(make(change.Block, 0, s.maxSliceBytes())) }
 	for range cfg.WideCursors {
 		s.wide <- nil
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/pending"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -231,10 +232,10 @@ func (sp *spool) fill(ctx context.Context, s *Source, who standing, limit int64)
 	defer s.yieldIfSilent(&s.spoolTurn, &sp.heard, func() int { return 1 }, sp.stop)()
 
 	g, ctx := errgroup.WithContext(ctx)
-	gathered := make(chan change.Block)
+	gathered := make(chan *pending.Heap)
 	g.Go(func() error {
 		for run := range gathered {
-			if sp.runs.Bytes()+int64(len(run)) > limit {
+			if sp.runs.Bytes()+int64(run.Bytes()) > limit {
 				return errSpoolFull
 			}
 			if err := sp.runs.Write(run); err != nil {
@@ -245,11 +246,11 @@ func (sp *spool) fill(ctx context.Context, s *Source, who standing, limit int64)
 	})
 	g.Go(func() error {
 		defer close(gathered)
-		run, spare := make(change.Block, 0, s.maxSliceBytes()), make(change.Block, 0, s.maxSliceBytes())
+		run := new(pending.Heap)
 		handOver := func() error {
 			select {
-			case gathered <- run: // The writer has finished with spare, or it would not be receiving.
-				run, spare = spare[:0], run
+			case gathered <- run:
+				run = new(pending.Heap)
 				return nil
 			case <-ctx.Done():
 				return ctx.Err()
@@ -259,14 +260,21 @@ func (sp *spool) fill(ctx context.Context, s *Source, who standing, limit int64)
 		err := s.cfg.History.ScanWide(ctx, keys, sp.after, sp.through, func(b change.Block) error {
 			sp.heard.Store(true)
 			s.replayedBytes.Add(uint64(len(b)))
-			for r := range b.Records() {
-				if len(run) > 0 && len(run)+r.Size() > s.maxSliceBytes() {
-					if err := handOver(); err != nil {
-						return err
+			for run.Bytes()+len(b) > s.maxSliceBytes() {
+				n := 0
+				for r := range b.Records() {
+					if run.Bytes()+n > 0 && run.Bytes()+n+r.Size() > s.maxSliceBytes() {
+						break
 					}
+					n += r.Size()
 				}
-				run = run.AppendRecord(r)
+				run.Add(b[:n])
+				if err := handOver(); err != nil {
+					return err
+				}
+				b = b[n:]
 			}
+			run.Add(b)
 			return nil
 		})
 		if err != nil {
@@ -279,11 +287,11 @@ func (sp *spool) fill(ctx context.Context, s *Source, who standing, limit int64)
 
 // cut answers a query that the spool covers, as a pending.Picker would: with whole
 // transactions, or else with part of a single one.
-func (sp *spool) cut(q query) (changes change.Block, through change.Position, err error) {
+func (sp *spool) cut(q query, buf change.Block) (changes change.Block, through change.Position, err error) {
 	if sp.err != nil {
 		return nil, through, sp.err
 	}
-	changes, through = make(change.Block, 0, min(int64(q.maxBytes), sp.bytes)), q.through
+	changes, through = buf, q.through
 	var last change.Record
 	whole := 0 // The bytes before the transaction in hand.
 	err = sp.runs.Merge(q.after, q.through.TS, func(r change.Record) error {
@@ -295,7 +303,8 @@ func (sp *spool) cut(q query) (changes change.Block, through change.Position, er
 		}
 		switch {
 		case last == nil || len(changes)+r.Size() <= q.maxBytes:
-			changes, last = changes.AppendRecord(r), r
+			changes = changes.AppendRecord(r)
+			last = change.Record(changes[len(changes)-len(r):])
 			return nil
 		case whole > 0:
 			changes, through = changes[:whole], change.Position{TS: r.TS() - 1}

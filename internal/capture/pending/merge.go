@@ -37,6 +37,9 @@ func (v View) Merge(after, upTo timestamp.TS, emit func(change.Record) error) er
 // chunks returns every chunk, oldest first, in a list of the caller's own.
 func (v View) chunks() []chunk { return append(v.full[:len(v.full):len(v.full)], v.open) }
 
+// maxReusedBytes keeps a reader from holding on to the memory of a large value.
+const maxReusedBytes = 64 << 10
+
 // A runReader loads a block only when its first change is wanted, which the
 // index tells. Runs that are far ahead, and large values, thus cost nothing.
 type runReader struct {
@@ -45,12 +48,18 @@ type runReader struct {
 	rest  change.Block    // What is left of the loaded block.
 	head  change.Position // Of the next change, loaded or not.
 	ended bool
+	// If it reuses its memory, then a record lasts only until the next pop.
+	reuses bool
+	buf    []byte
 }
 
 func (r *runReader) pop() (record change.Record, err error) {
 	if len(r.rest) == 0 {
-		if r.rest, err = r.run.read(r.next); err != nil {
+		if r.rest, err = r.run.read(r.next, r.buf); err != nil {
 			return nil, err
+		}
+		if r.reuses && len(r.rest) <= maxReusedBytes {
+			r.buf = r.rest
 		}
 		r.next++
 	}
@@ -62,7 +71,7 @@ func (r *runReader) pop() (record change.Record, err error) {
 	case r.next < len(r.run.blocks):
 		r.rest, r.head = nil, r.run.blocks[r.next].first
 	default:
-		r.ended = true
+		r.ended, r.buf = true, nil
 	}
 	return record, nil
 }

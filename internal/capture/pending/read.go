@@ -20,7 +20,7 @@ func (v View) Pick(p *Picker, since Offset) error {
 		}
 		first := run.seek(p.after)
 		for i := first; i < len(run.blocks) && run.blocks[i].first.Compare(p.ceiling) <= 0; i++ {
-			block, err := run.read(i)
+			block, err := run.read(i, nil)
 			if err != nil {
 				return err
 			}
@@ -72,7 +72,7 @@ func (v View) Arrivals(at Bookmark) (change.Block, Bookmark, error) {
 			at.run, at.block = run.end, 0
 		}
 		if at.block < len(run.blocks) {
-			block, err := run.read(at.block)
+			block, err := run.read(at.block, nil)
 			return block, Bookmark{at.Offset, at.run, at.block + 1}, err
 		}
 		at.Offset = run.end

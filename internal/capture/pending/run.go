@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -96,15 +97,15 @@ func (r *Run) write(f vfs.File, block change.Block) error {
 // Remove deletes the run's file, if it is still there.
 func (r *Run) Remove() error { return r.fs.RemoveAll(r.path) }
 
-// read returns a block in new memory. The file is opened each time, so that a
+// read returns a block, in buf if that has room. The file is opened each time, so that a
 // reader that stalls holds neither a descriptor nor deleted disk space.
-func (r *Run) read(i int) (change.Block, error) {
+func (r *Run) read(i int, buf []byte) (change.Block, error) {
 	f, err := r.fs.Open(r.path)
 	if err != nil {
 		return nil, &RunError{r, err}
 	}
 	defer f.Close()
-	block := make(change.Block, r.blocks[i].size)
+	block := slices.Grow(buf[:0], int(r.blocks[i].size))[:r.blocks[i].size]
 	if n, err := f.ReadAt(block, r.blocks[i].offset); n < len(block) {
 		return nil, &RunError{r, err}
 	}

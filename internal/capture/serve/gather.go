@@ -10,7 +10,7 @@ import (
 
 const (
 	// A batch is enlarged until it has gatherBytes. A few feeds at a time may go on
-	// to wideGatherBytes, which is more than every stalled reader can be given.
+	// to wideGatherBytes or Limits.WideBatchBytes, which is more than every stalled reader can be given.
 	gatherBytes     = 32 << 10
 	wideGatherBytes = 512 << 10
 	maxWideGathers  = 8
@@ -53,7 +53,7 @@ func (g *gatherer) join(ctx context.Context) (cursor.Batch, error) {
 	ready, cancel := context.WithCancel(ctx)
 	cancel()
 	for began := time.Now(); g.hasRoom(len(joined.Changes)) && time.Since(began) < maxGatherTime; g.owns = true {
-		if size := min(g.given, wideGatherBytes) + cursor.MaxBatchBytes; g.wide && (!g.owns || cap(joined.Changes) < size) {
+		if size := g.wideBytes() + cursor.MaxBatchBytes; g.wide && (!g.owns || cap(joined.Changes) < size) {
 			joined.Changes = append(make([]byte, 0, size), joined.Changes...)
 		} else if !g.owns {
 			joined.Changes = slices.Clone(joined.Changes)
@@ -84,7 +84,11 @@ func (g *gatherer) hasRoom(size int) bool {
 	if size >= gatherBytes && !g.wide {
 		g.wide = g.feed.wideGathers.TryAcquire(1)
 	}
-	return size < gatherBytes || g.wide && size < min(g.given, wideGatherBytes)
+	return size < gatherBytes || g.wide && size < g.wideBytes()
+}
+
+func (g *gatherer) wideBytes() int {
+	return min(g.given, max(wideGatherBytes, g.feed.cfg.WideBatchBytes))
 }
 
 func (g *gatherer) narrow() {

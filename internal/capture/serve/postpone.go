@@ -218,7 +218,7 @@ func (f *feed) sendAnswered(ctx context.Context, changes change.Block, patience 
 				part.Before = part.Before.Append(change.Change{Value: value, Delete: value == nil})
 			}
 			records = records[len(values):]
-			f.noteLookup(part.Before)
+			f.noteLookup(part.Changes, part.Before)
 		}
 		if len(records) == 0 && p.complete() {
 			part.Checkpoint, p.checkpoint = p.checkpoint, nil

@@ -95,6 +95,9 @@ type Limits struct {
 	// snapshots, audits and lookups of previous values number at most
 	// MaxScansPerCaller. The others wait their turn. Defaults: 32 and 8.
 	MaxScans, MaxScansPerCaller int
+	// WideBatchBytes is the most changes that one of a few feeds gathers for a lookup of previous values, and at least 512 KiB.
+	// A lookup calls nearly every store, so a large cluster needs large ones.
+	WideBatchBytes int
 	// ScanTurn is how long a snapshot reads before it queues again. A fifth of
 	// it spent waiting for the reader also ends the turn. Default: 5s.
 	ScanTurn time.Duration
@@ -112,7 +115,7 @@ type Limits struct {
 const (
 	// rowBytes is about the most that a snapshot reads from a range at a time.
 	rowBytes = 128 << 10
-	// previousBytes bounds the previous values that a feed holds at a time.
+	// previousBytes bounds the previous values that a feed holds at a time, unless its batch is wide.
 	previousBytes = 1 << 20
 	// maxListings bounds the lists of consumers that are fetched at once. Each is of all
 	// consumers, up to a megabyte here and on control, however few its caller may see.

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/rangefeed/rangefeed/internal/capture/pending"
-	"github.com/rangefeed/rangefeed/internal/change"
 )
 
 const spoolDir = "spool"
@@ -20,7 +19,7 @@ type Spool struct {
 }
 
 // Write is pending.Spool.Write, but fails once the shard is closed.
-func (s *Spool) Write(changes change.Block) error {
+func (s *Spool) Write(changes *pending.Heap) error {
 	s.shard.spoolMu.RLock()
 	defer s.shard.spoolMu.RUnlock()
 	if s.shard.closed {

@@ -240,36 +240,48 @@ func (r *read) run(view engine.Reader, of horizons.Map) error {
 		outcomes[i].rest = part
 	}
 	var taken atomic.Int64
+	scratches := make(chan *change.Block, lanes)
 	r.budget.Together(lanes, func() {
+		scratch := idleScratches.Get().(*change.Block)
+		scratches <- scratch
 		step := scan.Step{Reader: view, Partition: r.partition(), Allowance: max(allowance/lanes, 1)}
 		for step.Allowance > 0 {
 			i := int(taken.Add(1)) - 1
 			if i >= len(r.ready) {
 				return
 			}
-			outcomes[i] = r.readPart(&step, r.ready[i])
+			outcomes[i] = r.readPart(&step, r.ready[i], scratch)
 		}
 	})
 	var sum change.Sum
+	var blocks [][]byte
+	size := 0
 	for i, o := range outcomes {
 		switch {
 		case o.err != nil:
 			return o.err
-		case len(r.resp.Changes) == 0:
-			r.resp.Changes = o.changes
-		case lanes > 1 && len(o.changes) > 0 && len(r.resp.Changes) >= allowance:
+		case lanes > 1 && len(o.changes) > 0 && size >= allowance:
 			o = outcome{rest: r.ready[i]} // Each lane may have gone over by a whole value.
 		default:
-			r.resp.Changes = append(r.resp.Changes, o.changes...)
+			blocks, size = append(blocks, o.changes), size+len(o.changes)
 		}
 		if sum = sum.Plus(o.sum); !o.done {
 			r.resp.Unread = append(r.resp.Unread, encode(o.rest))
 		}
 	}
 	r.resp.Unread = append(r.resp.Unread, r.beyond...)
-	r.resp.Count, r.resp.Digest = sum.Count, sum.Digest
+	r.resp.Changes, r.resp.Count, r.resp.Digest = bytes.Join(blocks, nil), sum.Count, sum.Digest
+	for range lanes {
+		if scratch := <-scratches; cap(*scratch) <= 2*maxCallBytes {
+			*scratch = (*scratch)[:0]
+			idleScratches.Put(scratch)
+		}
+	}
 	return nil
 }
+
+// idleScratches are for lanes to read into. New memory for each would cost as much as the read.
+var idleScratches = sync.Pool{New: func() any { return new(change.Block) }}
 
 // readRows reads one range after another, since rows are wanted in order, with no gap.
 func (r *read) readRows(view engine.Reader, horizon timestamp.TS) error {
@@ -319,8 +331,11 @@ type outcome struct {
 	err     error
 }
 
-func (r *read) readPart(step *scan.Step, part scan.Part) (o outcome) {
-	visit := func(c change.Change) { o.changes = scan.Append(o.changes, c, step.Allowance) }
+// readPart appends the outcome's changes to out.
+func (r *read) readPart(step *scan.Step, part scan.Part, out *change.Block) (o outcome) {
+	began := len(*out)
+	defer func() { o.changes = (*out)[began:] }()
+	visit := func(c change.Change) { *out = scan.Append(*out, c, step.Allowance) }
 	if r.ids() {
 		o.rest, o.done, o.err = step.IDs(part, r.from, r.until, r.lineage.Backup(), r.lineage.MayHaveExpired(), visit)
 		return o
