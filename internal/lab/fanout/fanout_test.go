@@ -28,7 +28,8 @@ import (
 const crowd, readersPerClient = 1000, 25
 
 // A load commits to one tenant at a time. Values are of 100 bytes up to maxValue, mostly small.
-type load struct{ commits, keys, tenants, maxValue int }
+// Each key is new, unless each writer has only so many sets of them, of which a few are far busier than the rest.
+type load struct{ commits, keys, tenants, maxValue, sets int }
 
 type site struct {
 	*testing.B
@@ -66,14 +67,19 @@ func (s *site) write(l load) (stop func()) {
 	s.Cleanup(func() { stop(); _ = db.Close() })
 	const writers = 64
 	text := bytes.Repeat([]byte(`{"status":"booked"}`), 500)
-	for range writers {
+	for writer := range writers {
 		s.tasks.Go(func() {
 			for due := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(due)) {
 				due = due.Add(time.Duration(rand.ExpFloat64() * float64(writers*time.Second) / float64(l.commits)))
 				writes := make([]kv.Write, l.keys)
+				set := rand.Uint64()
+				if l.sets > 0 {
+					set = rand.Uint64N(1 + rand.Uint64N(uint64(l.sets)))
+				}
+				dice := rand.New(rand.NewPCG(uint64(writer), set))
 				for i := range writes {
-					u := rand.Float64()
-					key := fmt.Appendf(prefixOf(int(u*u*float64(l.tenants))), "%d", rand.Uint64())
+					u := dice.Float64()
+					key := fmt.Appendf(prefixOf(int(u*u*float64(l.tenants))), "%d", dice.Uint64())
 					writes[i] = kv.Write{Key: key, Value: text[:min(l.maxValue, int(100/(1-0.99*rand.Float64()*rand.Float64())/(1-0.98*rand.Float64())))]}
 				}
 				if _, err := db.Write(ctx, writes...); ctx.Err() == nil {
@@ -246,7 +252,7 @@ func BenchmarkDeliveryToACrowd(b *testing.B) {
 			s, all := start(b), new(meter)
 			s.read(all, crowd, ofTenants(tenants, nil))()
 			s.write(load{commits: 1000, keys: 52, tenants: tenants, maxValue: maxValue})
-			s.watch(time.Second)
+			s.watch(2 * time.Second)
 			defer s.profile(fmt.Sprint("crowd", maxValue), 3)()
 			b.ReportMetric(s.watch(length, all), "cores")
 			b.ReportMetric(float64(all.changes.Load())/length.Seconds()/1e6, "M/s")
