@@ -40,6 +40,17 @@ func marshalBeside(m proto.Message, field protowire.Number, bulk []byte) (mem.Bu
 	return mem.BufferSlice{mem.SliceBuffer(head), mem.SliceBuffer(bulk)}, err
 }
 
+// A LastingBatch is sent as its batch with those changes, which are not copied and must never change.
+type LastingBatch struct {
+	Batch   *FeedBatch
+	Changes []byte
+}
+
+// MarshalFrames is what package rpc's codec calls.
+func (m LastingBatch) MarshalFrames() (mem.BufferSlice, error) {
+	return marshalBeside(m.Batch, batchChangesField, m.Changes)
+}
+
 // MarshalFrames is what package rpc's codec calls. Nothing else may use m meanwhile.
 func (m *HistoryResponse) MarshalFrames() (mem.BufferSlice, error) {
 	changes := m.Changes

@@ -68,6 +68,8 @@ const wideBlocks = 3
 type Batch struct {
 	// Changes is read-only, and valid until the cursor's next Next or Close.
 	Changes change.Block
+	// Lasting says that Changes stay valid for good, so a sender need not copy them.
+	Lasting bool
 	// Checkpoint is 0 if the batch has none.
 	Checkpoint timestamp.TS
 	// Sum covers the request's changes above the previous checkpoint, or From,

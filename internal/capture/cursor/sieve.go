@@ -180,7 +180,9 @@ func (c *cursor) takePicked() Batch {
 	if len(of.slots) > 0 {
 		changes = of.ofSlots(c.buf[:0], refs[:n], c.req.Slots.Mask)
 	}
-	return c.moveTo(through, changes)
+	batch := c.moveTo(through, changes)
+	batch.Lasting = len(of.changes) > 0 && c.req.Slots == nil
+	return batch
 }
 
 // measureShare notes how much of the log the cursor has wanted lately. One that wants much is faster without a sieve.

@@ -126,6 +126,17 @@ func (w grpcWire) send(b client.Batch) error {
 		}
 		b = rest
 	}
+	return w.stream.Send(w.message(b))
+}
+
+// sendLasting is send for changes that many readers share. gRPC is given those themselves, so their size does not matter.
+func (w grpcWire) sendLasting(b client.Batch) error {
+	changes := b.Changes
+	b.Changes = nil
+	return w.stream.SendMsg(pb.LastingBatch{Batch: w.message(b), Changes: changes})
+}
+
+func (w grpcWire) message(b client.Batch) *pb.FeedBatch {
 	m := &pb.FeedBatch{Rows: b.Rows, History: b.History, Changes: b.Changes, Before: b.Before}
 	if b.Skipped.Count > 0 {
 		m.Skipped = pb.NewFeedSum(b.Skipped)
@@ -142,7 +153,7 @@ func (w grpcWire) send(b client.Batch) error {
 			NodeCheckpoint: uint64(w.checkpoint(w.keys)),
 		}
 	}
-	return w.stream.Send(m)
+	return m
 }
 
 // cutMessage takes about limit bytes off the front of b, which holds either
