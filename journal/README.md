@@ -86,7 +86,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [keeping-up](keeping-up.md): acknowledging in the background, and merging the checkpoints that have arrived.
 - [fan-out](fan-out.md): a router and an index, so that narrow feeds cost what they deliver.
 - [consumer-groups](consumer-groups.md): slots and epochs beside a hold, and the two bugs that the model found.
-- [a-horizon-for-each-span](a-horizon-for-each-span.md): how a consumer could hold only its own keys, which has not been built.
+- [a-horizon-for-each-span](a-horizon-for-each-span.md): how a consumer holds only its own keys, and who must use the highest horizon or the lowest.
+- [shared-streams](shared-streams.md): one copy of the changes for all readers of the same keys, and the crowd that starved the seals.
+- [backlogs](backlogs.md): the roofline of a reader that the log no longer reaches.
 - [new-consumers](new-consumers.md): what a feed does with a name that does not exist yet.
 - [where-a-new-consumer-begins](where-a-new-consumer-begins.md): why an unknown name is refused, what `if_new` is for, and why `--from` takes a snapshot.
 

@@ -213,10 +213,14 @@ func TestAFeedThatWaitsForEachLeaseSendsAllThatIsReadyUnderIt(t *testing.T) {
 		last = w.commit(put("k", "v"))
 	}
 	feed := w.start(unsharded, func(cfg *serve.Config) { cfg.Control = distantControl{w} }).feed("from=0&until=%s", last)
-	for changes, checkpoints := 0, 0; changes < commits; {
-		changes += feed.await("checkpoint").Count
-		if checkpoints++; checkpoints > commits/10 {
-			t.Fatalf("%d changes have taken %d checkpoints, each of which waits for control", changes, checkpoints)
+	for changes, waits := 0, 0; changes < commits; {
+		began := time.Now()
+		// Many checkpoints may pass under one answer, if their changes were committed before its question.
+		if changes += feed.await("checkpoint").Count; time.Since(began) > timeline.Lease/2 {
+			waits++
+		}
+		if waits > commits/10 {
+			t.Fatalf("%d changes have taken %d checkpoints that waited for control", changes, waits)
 		}
 	}
 }
