@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,7 +28,7 @@ import (
 // manyStores are 400 that cost nothing, with a commit of two changes every 4 µs. So a read of them shows what capture alone allows.
 type manyStores struct{ end timestamp.TS }
 
-const storeCount, commitGap = 400, (1 << timestamp.LogicalBits) / 250
+const storeCount, commitGap, changeBytes = 400, (1 << timestamp.LogicalBits) / 250, 661
 
 func (m manyStores) Oldest(span.Span) frontier.Status { return frontier.Status{Resolved: m.end} }
 func (manyStores) Marks() []frontier.Mark             { return nil }
@@ -36,7 +38,7 @@ func (m manyStores) ScanWide(ctx context.Context, keys backfill.Keys, from, unti
 	return m.Scan(ctx, keys, from, until, emit)
 }
 
-func (manyStores) Scan(ctx context.Context, _ backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+func (manyStores) Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
 	const half, answerBytes = storeCount / 2, 64 << 10
 	var one sync.Mutex
 	g, ctx := errgroup.WithContext(ctx)
@@ -44,12 +46,15 @@ func (manyStores) Scan(ctx context.Context, _ backfill.Keys, from, until timesta
 	value := bytes.Repeat([]byte("v"), 620)
 	for store := range uint64(storeCount) {
 		g.Go(func() error {
-			answer, key := make(change.Block, 0, 2*answerBytes), make([]byte, 24)
+			answer, key := change.Block(nil), make([]byte, 24)
 			first, last := uint64(from/commitGap)+1, uint64(until/commitGap)
 			for commit := first + (store%half+half-first%half)%half; commit <= last && ctx.Err() == nil; commit += half {
 				binary.BigEndian.PutUint64(key, store)
 				binary.BigEndian.PutUint64(key[8:], commit)
-				if answer = answer.Append(change.Change{TS: timestamp.TS(commit * commitGap), Key: key, Value: value}); len(answer) < answerBytes && commit+half <= last {
+				if keys.Partition.Contains(key) {
+					answer = answer.Append(change.Change{TS: timestamp.TS(commit * commitGap), Key: key, Value: value})
+				}
+				if len(answer) < answerBytes && commit+half <= last {
 					continue
 				}
 				received := bytes.Clone(answer)
@@ -68,6 +73,12 @@ func (manyStores) Scan(ctx context.Context, _ backfill.Keys, from, until timesta
 
 // BenchmarkAGapOfManyStores reads b.N changes, with the memory of a node of 2 GiB. Give it -benchtime 10000000x.
 func BenchmarkAGapOfManyStores(b *testing.B) {
+	for _, partitions := range []uint32{1, 16, 64} {
+		b.Run(fmt.Sprint(partitions), func(b *testing.B) { readGap(b, partitions) })
+	}
+}
+
+func readGap(b *testing.B, partitions uint32) {
 	s, err := shard.Open(shard.Config{
 		FS: vfs.Default, Dir: b.TempDir(), Timelines: timeline.Chain{}.Begin(1, 0), Log: slog.New(slog.DiscardHandler),
 		BlockBytes: MaxBatchBytes, PendingBytes: 64 << 20, TailBytes: 16 << 20, IndexBytes: 16 << 20, DiskBytes: 20 << 30,
@@ -80,17 +91,24 @@ func BenchmarkAGapOfManyStores(b *testing.B) {
 	stores := manyStores{from + timestamp.TS(b.N/2+1)*commitGap}
 	s.Restart(stores.end)
 	source := NewSource(Config{Shard: s, Subscription: stores, History: stores, ReplayBytes: 436 << 20, ReplayPatience: 500 * time.Millisecond})
-	c := source.Open(Request{From: from, Until: stores.end})
-	defer c.Close()
 	b.ResetTimer()
-	var count uint64
-	for err == nil {
-		var batch Batch
-		batch, err = c.Next(b.Context())
-		count += batch.Sum.Count
+	var count atomic.Uint64
+	var readers errgroup.Group
+	for index := range partitions {
+		readers.Go(func() (err error) {
+			c := source.Open(Request{From: from, Until: stores.end, Partition: change.Partition{Index: index, Of: partitions}})
+			defer c.Close()
+			for err == nil {
+				var batch Batch
+				batch, err = c.Next(b.Context())
+				count.Add(batch.Sum.Count)
+			}
+			return err
+		})
 	}
-	if !errors.Is(err, io.EOF) || count != uint64(b.N/2+1)*2 {
-		b.Fatalf("%d changes, and %v", count, err)
+	if err := readers.Wait(); !errors.Is(err, io.EOF) || count.Load() != uint64(b.N/2+1)*2 {
+		b.Fatalf("%d changes, and %v", count.Load(), err)
 	}
-	b.ReportMetric(float64(count)/b.Elapsed().Seconds(), "changes/s")
+	b.ReportMetric(float64(count.Load())/b.Elapsed().Seconds(), "changes/s")
+	b.ReportMetric(float64(source.Stats().ReplayedBytes)/changeBytes/float64(count.Load()), "times-scanned")
 }

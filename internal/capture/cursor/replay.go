@@ -140,7 +140,7 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	}
 	until = r.spool.clip(c.at, until)
 	q := query{
-		reader: r.standing, keys: c.storeKeys(),
+		reader: r.standing, keys: c.storeKeys(), partition: c.req.Partition.Index,
 		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants, yields: r.yields,
 	}
 	if r.spool.covers(c.at) {

@@ -47,6 +47,7 @@ type query struct {
 	keys           backfill.Keys
 	after, through change.Position
 	maxBytes       int
+	partition      uint32 // The index of the reader's.
 	keep           func(change.Record) bool
 	// sample asks for a key in every sampleBytes of all that the scan meets.
 	sample bool
@@ -106,7 +107,7 @@ func (sl *slice) run(ctx context.Context, s *Source) {
 	if sp := sl.query.spool; sp != nil {
 		select {
 		case <-sp.ready:
-			reserved = int64(sl.query.maxBytes) + sp.runs.MergeBytes()
+			reserved = int64(sp.sliceBytes(sl.query)) + sp.runs.MergeBytes()
 		case <-time.After(fillPatience * s.cfg.ReplayPatience):
 		case <-ctx.Done():
 			return
@@ -159,7 +160,7 @@ func (sl *slice) answer(ctx context.Context, s *Source) (changes change.Block) {
 		}
 	}
 	var buf change.Block
-	if size := int(min(int64(q.maxBytes), sp.bytes)); size == s.maxSliceBytes() {
+	if size := sp.sliceBytes(q); size == s.maxSliceBytes() {
 		sl.borrowed = s.idleSlices.Get().(*change.Block)
 		buf = *sl.borrowed
 	} else {

@@ -23,6 +23,8 @@ const (
 	spoolGrowth = 4
 	// A spool of fewer than minSpoolSlices would save the stores nothing.
 	minSpoolSlices = 2
+	// Partitions share bins, if each would otherwise get fewer than minBinBlocks of a run.
+	minBinBlocks = 4
 	// A spool is deleted when its readers have finished no slice in this many times
 	// ReplayPatience. They have stalled again, and the log can use the disk.
 	spoolPatience = 120
@@ -49,24 +51,44 @@ func (s *Source) maxSpoolBytes() int64 {
 // a spool, while the next one fills.
 //
 // Readers often fall behind together, as the partitions of one consumer do. The stores read
-// the same blocks for any partition, so a spool has them all, and its readers share it.
+// the same blocks for any partition, so a spool has them all, and its readers share it. It keeps the
+// partitions of the reader that has begun it apart, or each would merge all the others' changes too.
 //
 // A spool is only a cache. If it fails in any way, the reader asks the stores for the slice.
 type spool struct {
-	keys           span.Set
-	after, through timestamp.TS
-	stop           context.CancelCauseFunc
-	ready          chan struct{}
-	done           chan struct{}
-	heard          atomic.Bool
-	slicesRead     atomic.Int64 // By its readers, from it or on their way to it.
-	spent          atomic.Bool  // It has failed or expired, and takes no more readers.
-	readers        int          // Guarded by Source.mu.
+	keys span.Set
+	// It has bins for so many partitions. With only one, it serves readers of any.
+	partitions, bins int
+	after, through   timestamp.TS
+	stop             context.CancelCauseFunc
+	ready            chan struct{}
+	done             chan struct{}
+	heard            atomic.Bool
+	slicesRead       atomic.Int64 // By its readers, from it or on their way to it.
+	spent            atomic.Bool  // It has failed or expired, and takes no more readers.
+	readers          int          // Guarded by Source.mu.
 
 	// These are set before ready closes.
 	runs  *shard.Spool
 	bytes int64
 	err   error
+}
+
+// binOf returns the bin of a partition.
+func (sp *spool) binOf(index uint32) int {
+	if sp.bins == 1 {
+		return 0
+	}
+	return int(index) * sp.bins / sp.partitions
+}
+
+func (sp *spool) binOfKey(key []byte) int {
+	return sp.binOf(change.PartitionOf(key, uint32(sp.partitions)))
+}
+
+// sliceBytes returns the most that the answer to a query can take, once the spool is ready.
+func (sp *spool) sliceBytes(q query) int {
+	return int(min(int64(q.maxBytes), sp.runs.BinBytes(sp.binOf(q.partition))))
 }
 
 func (sp *spool) covers(at change.Position) bool {
@@ -138,7 +160,7 @@ func (c *cursor) joinSpool(after, width timestamp.TS, bytes int64) *spool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, sp := range s.spools {
-		if sp.spent.Load() || sp.through <= after || !slices.EqualFunc(sp.keys.Spans(), c.req.Keys.Spans(), span.Span.Equal) {
+		if sp.spent.Load() || sp.through <= after || sp.bins > 1 && sp.partitions != c.partitions() || !slices.EqualFunc(sp.keys.Spans(), c.req.Keys.Spans(), span.Span.Equal) {
 			continue
 		}
 		if sp.after <= after {
@@ -159,9 +181,10 @@ func (c *cursor) joinSpool(after, width timestamp.TS, bytes int64) *spool {
 	width = timestamp.TS(min(float64(width)*growth+1, float64(timestamp.Max/2)))
 
 	ctx, stop := context.WithCancelCause(context.Background())
+	bins := min(c.partitions(), max(s.maxSliceBytes()/(minBinBlocks*s.spoolBlockBytes()), 1))
 	sp := &spool{
-		keys: c.req.Keys, after: after, through: after + min(width, until-after), readers: 1,
-		stop: stop, ready: make(chan struct{}), done: make(chan struct{}), runs: c.shard.NewSpool(s.spoolBlockBytes()),
+		keys: c.req.Keys, partitions: c.partitions(), bins: bins, after: after, through: after + min(width, until-after), readers: 1,
+		stop: stop, ready: make(chan struct{}), done: make(chan struct{}), runs: c.shard.NewSpool(s.spoolBlockBytes(), bins),
 	}
 	s.spools = append(s.spools, sp)
 	go sp.run(ctx, s, c.replay.standing, limit)
@@ -246,11 +269,11 @@ func (sp *spool) fill(ctx context.Context, s *Source, who standing, limit int64)
 	})
 	g.Go(func() error {
 		defer close(gathered)
-		run := new(pending.Heap)
+		run := sp.runs.NewHeap(sp.binOfKey)
 		handOver := func() error {
 			select {
 			case gathered <- run:
-				run = new(pending.Heap)
+				run = sp.runs.NewHeap(sp.binOfKey)
 				return nil
 			case <-ctx.Done():
 				return ctx.Err()
@@ -294,7 +317,7 @@ func (sp *spool) cut(q query, buf change.Block) (changes change.Block, through c
 	changes, through = buf, q.through
 	var last change.Record
 	whole := 0 // The bytes before the transaction in hand.
-	err = sp.runs.Merge(q.after, q.through.TS, func(r change.Record) error {
+	err = sp.runs.Merge(sp.binOf(q.partition), q.after, q.through.TS, func(r change.Record) error {
 		if !q.keep(r) {
 			return nil
 		}

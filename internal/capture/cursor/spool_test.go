@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -209,4 +210,29 @@ func TestCheckpointsKeepComingWhileASpoolWaitsToFill(t *testing.T) {
 	}
 	w.source.spoolTurn.giveBack(1)
 	r.intoSpool().mustReach(w.now)
+}
+
+func TestPartitionsThatShareASpoolDoNotReadEachOthersChanges(t *testing.T) {
+	t.Parallel()
+	const changes, partitions = 10_000, 8
+	w, read := newWorld(t, 64<<20), new(atomic.Int64)
+	w.must(w.shard.Close())
+	w.cfg.FS = countedFS{w.fs, read}
+	w.open()
+	w.source = NewSource(Config{Shard: w.shard, Subscription: w, History: w, ReplayBytes: 256 << 10, ReplayPatience: time.Hour})
+	w.source.replayMemory.free = 1 << 30 // The readers share the test's goroutine, and cannot take turns.
+	from := w.backlog(changes)
+	var readers []*reader
+	for i := range uint32(partitions) {
+		readers = append(readers, w.read(Request{From: from, Partition: change.Partition{Index: i, Of: partitions}}))
+	}
+	for furthestBehind := readers[0]; furthestBehind.next(); {
+		furthestBehind = slices.MinFunc(readers, func(a, b *reader) int { return cmp.Compare(a.checkpoint, b.checkpoint) })
+	}
+	for _, r := range readers {
+		r.mustReach(w.now)
+	}
+	if size := int64(changes * w.history[0].Size()); read.Load() < size/2 || read.Load() > 2*size {
+		t.Errorf("they read %d bytes from the spools, for a gap of %d", read.Load(), size)
+	}
 }

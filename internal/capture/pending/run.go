@@ -21,6 +21,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Run struct {
 	fs         vfs.FS
 	path       string
+	base       int64 // Where it begins in that file.
 	end        Offset
 	newest     timestamp.TS
 	blocks     []runBlock
@@ -86,7 +87,7 @@ func (r *Run) write(f vfs.File, block change.Block) error {
 	if len(block) == 0 {
 		return nil
 	}
-	b := runBlock{block.First().Position(), r.bytes, uint32(len(block)), crc32.Checksum(block, castagnoli)}
+	b := runBlock{block.First().Position(), r.base + r.bytes, uint32(len(block)), crc32.Checksum(block, castagnoli)}
 	r.blocks = append(r.blocks, b)
 	r.bytes += int64(len(block))
 	r.indexBytes += int64(unsafe.Sizeof(b)) + int64(len(b.first.Key))

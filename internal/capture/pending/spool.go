@@ -21,30 +21,42 @@ const maxWriters, minWriterBlocks = 3, 128
 
 // A Spool is an external sort: changes are written to it in any order, and read
 // back in the feed's. Once written, it is safe for concurrent use.
+//
+// Its changes may lie in several bins, so that a reader of one bin reads nothing of the others.
 type Spool struct {
 	fs         vfs.FS
 	dir        string
 	blockBytes int
-	runs       []*Run
-	layers     int // No two runs of one layer overlap.
+	bins       [][]*Run
+	layers     int // The heaps that have been written. No two runs of one heap and bin overlap.
 }
 
 // NewSpool returns an empty spool, which will have dir to itself.
-func NewSpool(fs vfs.FS, dir string, blockBytes int) *Spool {
-	return &Spool{fs: fs, dir: dir, blockBytes: blockBytes}
+func NewSpool(fs vfs.FS, dir string, blockBytes, bins int) *Spool {
+	return &Spool{fs: fs, dir: dir, blockBytes: blockBytes, bins: make([][]*Run, bins)}
 }
 
-// A Heap is changes in any order, on their way into a spool. The zero Heap is empty.
+// A Heap is changes in any order, on their way into a spool.
 type Heap struct {
-	order
-	bytes int
+	blocks []change.Block
+	bins   [][]entry
+	binOf  func(key []byte) int
+	bytes  int
+}
+
+// NewHeap returns an empty heap. It calls binOf only if the spool has several bins.
+func (s *Spool) NewHeap(binOf func(key []byte) int) *Heap {
+	return &Heap{bins: make([][]entry, len(s.bins)), binOf: binOf}
 }
 
 // Add keeps the block. It looks at each change now, when that is still in the CPU's cache.
 func (h *Heap) Add(b change.Block) {
-	for offset := 0; offset < len(b); {
+	for offset, bin := 0, 0; offset < len(b); {
 		r := b[offset:].First()
-		h.entries = append(h.entries, entry{r.TS(), uint32(len(h.blocks)), uint32(offset)})
+		if len(h.bins) > 1 {
+			bin = h.binOf(r.Key())
+		}
+		h.bins[bin] = append(h.bins[bin], entry{r.TS(), uint32(len(h.blocks)), uint32(offset)})
 		offset += r.Size()
 	}
 	h.blocks, h.bytes = append(h.blocks, b), h.bytes+len(b)
@@ -53,45 +65,79 @@ func (h *Heap) Add(b change.Block) {
 // Bytes returns the size of the changes.
 func (h *Heap) Bytes() int { return h.bytes }
 
-// Write sorts a heap into one more layer. A large one is cut into stretches of the feed's order, which are written side by side.
+// A stretch is sorted changes, and the run that they are to become.
+type stretch struct {
+	run *Run
+	order
+}
+
+// Write sorts a heap into one more layer. A large one goes to several files side by side, each with a stretch of every bin.
 func (s *Spool) Write(h *Heap) error {
-	h.sort()
 	if err := s.fs.MkdirAll(s.dir, 0o755); err != nil {
 		return err
 	}
 	s.layers++
+	files := make([][]stretch, min(maxWriters, 1+h.bytes/(minWriterBlocks*s.blockBytes)))
+	for bin, entries := range h.bins {
+		sorted, file := order{h.blocks, entries}, 0
+		sorted.sort()
+		for entries := range slices.Chunk(sorted.entries, len(sorted.entries)/len(files)+1) {
+			run := &Run{fs: s.fs, path: s.fs.PathJoin(s.dir, fmt.Sprintf("%d-%d.run", s.layers, file))}
+			s.bins[bin], files[file] = append(s.bins[bin], run), append(files[file], stretch{run, order{h.blocks, entries}})
+			file++
+		}
+	}
 	var writers errgroup.Group
-	count := min(maxWriters, 1+h.bytes/(minWriterBlocks*s.blockBytes))
-	for entries := range slices.Chunk(h.entries, len(h.entries)/count+1) {
-		run := &Run{fs: s.fs, path: s.fs.PathJoin(s.dir, fmt.Sprintf("%d.run", len(s.runs)))}
-		s.runs = append(s.runs, run)
-		writers.Go(func() error {
-			f, err := s.fs.Create(run.path, vfs.WriteCategoryUnspecified)
-			if err != nil {
-				return err
-			}
-			return errors.Join(run.fill(f, &order{h.blocks, entries}, s.blockBytes), f.Close())
-		})
+	for _, stretches := range files {
+		if len(stretches) > 0 {
+			writers.Go(func() error { return s.writeFile(stretches) })
+		}
 	}
 	return writers.Wait()
+}
+
+func (s *Spool) writeFile(stretches []stretch) error {
+	f, err := s.fs.Create(stretches[0].run.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	var size int64
+	for _, st := range stretches {
+		st.run.base = size
+		if err = st.run.fill(f, &st.order, s.blockBytes); err != nil {
+			break
+		}
+		size += st.run.bytes
+	}
+	return errors.Join(err, f.Close())
 }
 
 // Bytes returns the disk that the spool takes. Long keys count for more, so that
 // a limit on this also limits the index, which is in memory.
 func (s *Spool) Bytes() int64 {
 	var disk, index int64
-	for _, run := range s.runs {
-		disk, index = disk+run.bytes, index+run.indexBytes
+	for _, runs := range s.bins {
+		for _, run := range runs {
+			disk, index = disk+run.bytes, index+run.indexBytes
+		}
 	}
 	return max(disk, index*int64(s.blockBytes)/indexBytesPerBlock)
+}
+
+// BinBytes returns the size of one bin's changes.
+func (s *Spool) BinBytes(bin int) (bytes int64) {
+	for _, run := range s.bins[bin] {
+		bytes += run.bytes
+	}
+	return bytes
 }
 
 // MergeBytes returns the memory that Merge takes, which is a block of each layer.
 func (s *Spool) MergeBytes() int64 { return int64(s.layers * s.blockBytes) }
 
-// Merge calls emit with each change after the position and at or below upTo, in the feed's order. A record lasts for its call only.
-func (s *Spool) Merge(after change.Position, upTo timestamp.TS, emit func(change.Record) error) error {
-	runs := openRuns(s.runs, after)
+// Merge calls emit with each change of a bin after the position and at or below upTo, in the feed's order. A record lasts for its call only.
+func (s *Spool) Merge(bin int, after change.Position, upTo timestamp.TS, emit func(change.Record) error) error {
+	runs := openRuns(s.bins[bin], after)
 	for _, r := range *runs {
 		r.reuses = true
 	}
