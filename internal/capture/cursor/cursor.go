@@ -31,6 +31,8 @@ type cursor struct {
 	at         change.Position
 	checkpoint timestamp.TS
 	sum        change.Sum // Of the changes above checkpoint, up to at.
+	// summed is a timestamp up to which sum has every change already, even if at lies inside that transaction.
+	summed timestamp.TS
 
 	offset   log.Offset   // Saves a seek.
 	gapEnd   timestamp.TS // Of the gap that the cursor is in, or 0.
@@ -228,13 +230,16 @@ func (c *cursor) wants(r change.Record) bool {
 	return !c.filtered || c.req.Keys.Contains(r.Key()) && c.req.Partition.Contains(r.Key())
 }
 
+// isNew reports whether a change is neither delivered nor summed.
+func (c *cursor) isNew(r change.Record) bool { return c.at.Before(r) && r.TS() > c.summed }
+
 // takeFrame is take for the log, whose frames can mostly be passed on unopened.
 func (c *cursor) takeFrame(f log.Frame) Batch {
 	through := change.Position{TS: f.Through}
 	if f.Through == 0 {
 		through = f.Changes.Last().Position()
 	}
-	if c.filtered || c.early != nil || len(f.Changes) == 0 || through.TS > c.req.Until || !c.at.Before(f.Changes.First()) {
+	if c.filtered || c.early != nil || len(f.Changes) == 0 || through.TS > c.req.Until || !c.isNew(f.Changes.First()) {
 		return c.take(f.Changes, through)
 	}
 	c.sum = c.sum.Plus(f.Sum)
@@ -256,7 +261,9 @@ func (c *cursor) take(changes change.Block, through change.Position) Batch {
 		if r, changes = changes.Cut(); r.TS() > through.TS || !c.at.Before(r) || !c.wants(r) {
 			continue
 		}
-		c.sum.Add(r)
+		if r.TS() > c.summed {
+			c.sum.Add(r)
+		}
 		c.sieve.wantedBytes += r.Size()
 		if c.early == nil || !c.early.delivered(r) {
 			out = out.AppendRecord(r)

@@ -74,11 +74,12 @@ func (manyStores) Scan(ctx context.Context, keys backfill.Keys, from, until time
 // BenchmarkAGapOfManyStores reads b.N changes, with the memory of a node of 2 GiB. Give it -benchtime 10000000x.
 func BenchmarkAGapOfManyStores(b *testing.B) {
 	for _, partitions := range []uint32{1, 16, 64} {
-		b.Run(fmt.Sprint(partitions), func(b *testing.B) { readGap(b, partitions) })
+		b.Run(fmt.Sprint(partitions), func(b *testing.B) { readGap(b, partitions, false) })
 	}
+	b.Run("group-of-16", func(b *testing.B) { readGap(b, 16, true) })
 }
 
-func readGap(b *testing.B, partitions uint32) {
+func readGap(b *testing.B, partitions uint32, ofGroup bool) {
 	s, err := shard.Open(shard.Config{
 		FS: vfs.Default, Dir: b.TempDir(), Timelines: timeline.Chain{}.Begin(1, 0), Log: slog.New(slog.DiscardHandler),
 		BlockBytes: MaxBatchBytes, PendingBytes: 64 << 20, TailBytes: 16 << 20, IndexBytes: 16 << 20, DiskBytes: 20 << 30,
@@ -96,12 +97,16 @@ func readGap(b *testing.B, partitions uint32) {
 	var readers errgroup.Group
 	for index := range partitions {
 		readers.Go(func() (err error) {
-			c := source.Open(Request{From: from, Until: stores.end, Partition: change.Partition{Index: index, Of: partitions}})
+			req := Request{From: from, Until: stores.end, Partition: change.Partition{Index: index, Of: partitions}}
+			if ofGroup {
+				req.Partition, req.Slots = change.Partition{}, worker(index, partitions)
+			}
+			c := source.Open(req)
 			defer c.Close()
 			for err == nil {
 				var batch Batch
 				batch, err = c.Next(b.Context())
-				count.Add(batch.Sum.Count)
+				count.Add(uint64(len(batch.Changes) / changeBytes))
 			}
 			return err
 		})

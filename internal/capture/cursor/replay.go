@@ -3,11 +3,13 @@ package cursor
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
@@ -70,10 +72,10 @@ func (c *cursor) leaveSpools() {
 }
 
 // spoolAhead finds a spool for a reader that has earned the largest slices, or for which the stores
-// pass over that much of other partitions. It begins after the slice that is on its way, if there is one.
+// pass over that much of other partitions or workers. It begins after the slice that is on its way, if there is one.
 func (c *cursor) spoolAhead() {
 	r := &c.replay
-	if r.spool != nil || c.at.Inside() || r.maxBytes < c.source.maxSliceBytes()/c.partitions() {
+	if r.spool != nil || c.at.Inside() || r.maxBytes < c.source.maxSliceBytes()/(c.partitions()*c.workers()) {
 		return
 	}
 	after := c.at.TS
@@ -84,6 +86,30 @@ func (c *cursor) spoolAhead() {
 }
 
 func (c *cursor) partitions() int { return int(max(c.req.Partition.Of, 1)) }
+
+// workers returns about how many workers a group has, or 1.
+func (c *cursor) workers() int {
+	if c.req.Slots == nil {
+		return 1
+	}
+	return pb.GroupSlots / max(bits.OnesCount64(c.req.Slots.Mask), 1)
+}
+
+// thinning returns how many times less a query brings than the stores would, since it leaves out other workers' changes.
+func (c *cursor) thinning(q query) timestamp.TS {
+	if q.spool == nil || q.spool.slots == nil {
+		return 1
+	}
+	return timestamp.TS(c.workers())
+}
+
+// widthOf returns the time that a query should cover, which is at most limit.
+func (c *cursor) widthOf(q query, limit timestamp.TS) timestamp.TS {
+	if times := c.thinning(q); c.replay.width <= limit/times {
+		return c.replay.width * times
+	}
+	return limit
+}
 
 // storeKeys returns the keys to ask the stores for.
 func (c *cursor) storeKeys() backfill.Keys {
@@ -107,7 +133,7 @@ func (c *cursor) fetchAhead() {
 		return
 	}
 	q.reader, q.maxBytes, q.after = r.standing, r.maxBytes, q.through
-	q.through.TS += min(r.width, until-q.through.TS)
+	q.through.TS += c.widthOf(q, until-q.through.TS)
 	r.ahead = c.source.fetch(q)
 }
 
@@ -140,11 +166,12 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	}
 	until = r.spool.clip(c.at, until)
 	q := query{
-		reader: r.standing, keys: c.storeKeys(), partition: c.req.Partition.Index,
+		reader: r.standing, keys: c.storeKeys(),
 		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants, yields: r.yields,
 	}
-	if r.spool.covers(c.at) {
-		q.spool = r.spool
+	// A spool of slots has the sums of whole transactions only.
+	if r.spool.covers(c.at) && (r.spool.slots == nil || !c.at.Inside() || c.summed == c.at.TS) {
+		q.spool, q.bins = r.spool, r.spool.binsOf(c)
 	}
 	switch {
 	case c.at.Inside() && q.spool != nil:
@@ -161,8 +188,8 @@ func (c *cursor) startSlice(until timestamp.TS) {
 			rest.End = span.Key(q.through.Key).End
 		}
 		q.keys.Set = q.keys.Set.Intersect(rest)
-	case r.width < until-c.at.TS:
-		q.through.TS = c.at.TS + r.width
+	default:
+		q.through.TS = c.at.TS + c.widthOf(q, until-c.at.TS)
 	}
 	r.slice = c.source.fetch(q)
 	c.fetchAhead()
@@ -212,14 +239,19 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 		return Batch{}, true
 	}
 	head, through := cutBatch(changes[r.rest:], s.through, c.shard.BlockBytes())
-	batch = c.take(head, through)
+	if s.sums == nil {
+		batch = c.take(head, through)
+	} else {
+		c.sum, c.summed, s.sums = c.sum.Plus(s.sums[0]), through.TS, s.sums[1:]
+		batch = c.moveTo(through, head)
+	}
 	r.standing.readBytes += int64(len(head))
 	if r.rest += len(head); r.rest == len(changes) {
 		if len(changes) >= r.maxBytes/sliceGrowth {
 			r.maxBytes = min(r.maxBytes*sliceGrowth, c.source.maxSliceBytes())
 		}
 		if !s.stopgap && !s.query.after.Inside() && !s.through.Inside() {
-			r.width = nextWidth(s, changes, r.maxBytes)
+			r.width = max(nextWidth(s, changes, r.maxBytes)/c.thinning(s.query), 1)
 		}
 		c.nextSlice()
 	}

@@ -173,7 +173,7 @@ func (c *cursor) takePicked() Batch {
 	default:
 		through = changes.Last().Position()
 	}
-	if c.gapEnd = 0; c.early != nil || len(changes) == 0 || through.TS > c.req.Until || !c.at.Before(changes.First()) {
+	if c.gapEnd = 0; c.early != nil || len(changes) == 0 || through.TS > c.req.Until || !c.isNew(changes.First()) {
 		return c.take(changes, through)
 	}
 	c.sum, s.wantedBytes = c.sum.Plus(sum), s.wantedBytes+len(changes)

@@ -47,12 +47,12 @@ type query struct {
 	keys           backfill.Keys
 	after, through change.Position
 	maxBytes       int
-	partition      uint32 // The index of the reader's.
 	keep           func(change.Record) bool
 	// sample asks for a key in every sampleBytes of all that the scan meets.
 	sample bool
 	// spool, if set, covers the query.
 	spool *spool
+	bins  []int // The reader's, in that spool.
 	// yields is how often the scan's patience is doubled.
 	yields int
 }
@@ -73,6 +73,8 @@ type slice struct {
 	held    atomic.Pointer[change.Block]
 	through change.Position
 	samples [][]byte
+	// sums is set if it lacks the changes of other workers. It has one for each batch that is still to be read.
+	sums    []change.Sum
 	stopgap bool // It covers less than its query, because its spool was not ready.
 	err     error
 	// borrowed is the memory of the changes, if that is to go back to the source.
@@ -107,7 +109,7 @@ func (sl *slice) run(ctx context.Context, s *Source) {
 	if sp := sl.query.spool; sp != nil {
 		select {
 		case <-sp.ready:
-			reserved = int64(sp.sliceBytes(sl.query)) + sp.runs.MergeBytes()
+			reserved = int64(sp.sliceBytes(sl.query)) + int64(len(sl.query.bins))*sp.runs.MergeBytes()
 		case <-time.After(fillPatience * s.cfg.ReplayPatience):
 		case <-ctx.Done():
 			return
@@ -167,6 +169,11 @@ func (sl *slice) answer(ctx context.Context, s *Source) (changes change.Block) {
 		buf = make(change.Block, 0, size)
 	}
 	changes, sl.through, sl.err = sp.cut(sl.query, buf)
+	if sl.err == nil && sp.slots != nil {
+		if sl.sums, sl.err = sp.sumsOfBatches(sl.query, changes, sl.through, s.cfg.Shard.BlockBytes()); sl.err != nil {
+			sp.spent.Store(true)
+		}
+	}
 	return changes
 }
 

@@ -23,8 +23,6 @@ const (
 	spoolGrowth = 4
 	// A spool of fewer than minSpoolSlices would save the stores nothing.
 	minSpoolSlices = 2
-	// Partitions share bins, if each would otherwise get fewer than minBinBlocks of a run.
-	minBinBlocks = 4
 	// A spool is deleted when its readers have finished no slice in this many times
 	// ReplayPatience. They have stalled again, and the log can use the disk.
 	spoolPatience = 120
@@ -51,22 +49,20 @@ func (s *Source) maxSpoolBytes() int64 {
 // a spool, while the next one fills.
 //
 // Readers often fall behind together, as the partitions of one consumer do. The stores read
-// the same blocks for any partition, so a spool has them all, and its readers share it. It keeps the
-// partitions of the reader that has begun it apart, or each would merge all the others' changes too.
+// the same blocks for any partition, so a spool has them all, and its readers share it.
 //
 // A spool is only a cache. If it fails in any way, the reader asks the stores for the slice.
 type spool struct {
 	keys span.Set
-	// It has bins for so many partitions. With only one, it serves readers of any.
-	partitions, bins int
-	after, through   timestamp.TS
-	stop             context.CancelCauseFunc
-	ready            chan struct{}
-	done             chan struct{}
-	heard            atomic.Bool
-	slicesRead       atomic.Int64 // By its readers, from it or on their way to it.
-	spent            atomic.Bool  // It has failed or expired, and takes no more readers.
-	readers          int          // Guarded by Source.mu.
+	division
+	after, through timestamp.TS
+	stop           context.CancelCauseFunc
+	ready          chan struct{}
+	done           chan struct{}
+	heard          atomic.Bool
+	slicesRead     atomic.Int64 // By its readers, from it or on their way to it.
+	spent          atomic.Bool  // It has failed or expired, and takes no more readers.
+	readers        int          // Guarded by Source.mu.
 
 	// These are set before ready closes.
 	runs  *shard.Spool
@@ -74,21 +70,9 @@ type spool struct {
 	err   error
 }
 
-// binOf returns the bin of a partition.
-func (sp *spool) binOf(index uint32) int {
-	if sp.bins == 1 {
-		return 0
-	}
-	return int(index) * sp.bins / sp.partitions
-}
-
-func (sp *spool) binOfKey(key []byte) int {
-	return sp.binOf(change.PartitionOf(key, uint32(sp.partitions)))
-}
-
 // sliceBytes returns the most that the answer to a query can take, once the spool is ready.
 func (sp *spool) sliceBytes(q query) int {
-	return int(min(int64(q.maxBytes), sp.runs.BinBytes(sp.binOf(q.partition))))
+	return int(min(int64(q.maxBytes), sp.runs.BinBytes(q.bins)))
 }
 
 func (sp *spool) covers(at change.Position) bool {
@@ -160,7 +144,7 @@ func (c *cursor) joinSpool(after, width timestamp.TS, bytes int64) *spool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, sp := range s.spools {
-		if sp.spent.Load() || sp.through <= after || sp.bins > 1 && sp.partitions != c.partitions() || !slices.EqualFunc(sp.keys.Spans(), c.req.Keys.Spans(), span.Span.Equal) {
+		if sp.spent.Load() || sp.through <= after || !sp.serves(c) || !slices.EqualFunc(sp.keys.Spans(), c.req.Keys.Spans(), span.Span.Equal) {
 			continue
 		}
 		if sp.after <= after {
@@ -172,8 +156,8 @@ func (c *cursor) joinSpool(after, width timestamp.TS, bytes int64) *spool {
 	if (c.replay.until-after)/minSpoolSlices < c.spoolSliceWidth() {
 		return nil
 	}
-	slice := int64(s.maxSliceBytes())
-	limit := s.takeSpoolDiskLocked(minSpoolSlices*slice, 2*spoolGrowth*max(bytes, slice))
+	slice, d := int64(s.maxSliceBytes()), c.newDivision()
+	limit := s.takeSpoolDiskLocked(minSpoolSlices*slice, min(2*spoolGrowth*max(bytes, slice), s.maxSpoolBytes()/int64(d.maxMerged)))
 	if limit == 0 {
 		return nil
 	}
@@ -181,10 +165,9 @@ func (c *cursor) joinSpool(after, width timestamp.TS, bytes int64) *spool {
 	width = timestamp.TS(min(float64(width)*growth+1, float64(timestamp.Max/2)))
 
 	ctx, stop := context.WithCancelCause(context.Background())
-	bins := min(c.partitions(), max(s.maxSliceBytes()/(minBinBlocks*s.spoolBlockBytes()), 1))
 	sp := &spool{
-		keys: c.req.Keys, partitions: c.partitions(), bins: bins, after: after, through: after + min(width, until-after), readers: 1,
-		stop: stop, ready: make(chan struct{}), done: make(chan struct{}), runs: c.shard.NewSpool(s.spoolBlockBytes(), bins),
+		keys: c.req.Keys, division: d, after: after, through: after + min(width, until-after), readers: 1,
+		stop: stop, ready: make(chan struct{}), done: make(chan struct{}), runs: c.shard.NewSpool(s.spoolBlockBytes(), d.bins, d.slots != nil),
 	}
 	s.spools = append(s.spools, sp)
 	go sp.run(ctx, s, c.replay.standing, limit)
@@ -317,7 +300,7 @@ func (sp *spool) cut(q query, buf change.Block) (changes change.Block, through c
 	changes, through = buf, q.through
 	var last change.Record
 	whole := 0 // The bytes before the transaction in hand.
-	err = sp.runs.Merge(sp.binOf(q.partition), q.after, q.through.TS, func(r change.Record) error {
+	err = sp.runs.Merge(q.bins, q.after, q.through.TS, func(r change.Record) error {
 		if !q.keep(r) {
 			return nil
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // backlog commits n transactions that capture never hears of, and returns where they begin.
@@ -212,27 +213,89 @@ func TestCheckpointsKeepComingWhileASpoolWaitsToFill(t *testing.T) {
 	r.intoSpool().mustReach(w.now)
 }
 
-func TestPartitionsThatShareASpoolDoNotReadEachOthersChanges(t *testing.T) {
-	t.Parallel()
-	const changes, partitions = 10_000, 8
-	w, read := newWorld(t, 64<<20), new(atomic.Int64)
+// worker returns the slots of one of a group's workers.
+func worker(index, of uint32) *Slots {
+	return &Slots{Part: &pb.KeyPart{}, Mask: (1<<(pb.GroupSlots/of) - 1) << (pb.GroupSlots / of * index)}
+}
+
+// newRoomyWorld has slices that are large enough for many bins.
+func newRoomyWorld(t *testing.T) (w *world, read *atomic.Int64) {
+	w, read = newWorld(t, 64<<20), new(atomic.Int64)
 	w.must(w.shard.Close())
 	w.cfg.FS = countedFS{w.fs, read}
 	w.open()
-	w.source = NewSource(Config{Shard: w.shard, Subscription: w, History: w, ReplayBytes: 256 << 10, ReplayPatience: time.Hour})
-	w.source.replayMemory.free = 1 << 30 // The readers share the test's goroutine, and cannot take turns.
-	from := w.backlog(changes)
-	var readers []*reader
-	for i := range uint32(partitions) {
-		readers = append(readers, w.read(Request{From: from, Partition: change.Partition{Index: i, Of: partitions}}))
+	w.source.cfg.ReplayBytes, w.source.cfg.ReplayPatience, w.source.replayMemory.free = 128<<10, time.Hour, 1<<30
+	return w, read
+}
+
+func TestPartitionsOrWorkersThatShareASpoolDoNotReadEachOthersChanges(t *testing.T) {
+	t.Parallel()
+	const changes, count = 10_000, 8
+	for _, ofGroup := range []bool{false, true} {
+		w, read := newRoomyWorld(t)
+		from := w.backlog(changes)
+		var readers []*reader
+		for i := range uint32(count) {
+			req := Request{From: from, Partition: change.Partition{Index: i, Of: count}}
+			if ofGroup {
+				req = Request{From: from, Slots: worker(i, count)}
+			}
+			readers = append(readers, w.read(req))
+		}
+		for furthestBehind := readers[0]; furthestBehind.next(); {
+			furthestBehind = slices.MinFunc(readers, func(a, b *reader) int { return cmp.Compare(a.checkpoint, b.checkpoint) })
+		}
+		for _, r := range readers {
+			r.mustReach(w.now)
+		}
+		if w.visited > 2*changes {
+			t.Errorf("as a group: %t, the stores went over %d changes for %d", ofGroup, w.visited, changes)
+		}
+		size := int64(changes * w.history[0].Size())
+		most := 2 * size
+		if ofGroup {
+			most += count * changes * 24 // Each worker reads every change's digest.
+		}
+		if read.Load() < size/2 || read.Load() > most {
+			t.Errorf("as a group: %t, they read %d bytes from the spools, for a gap of %d", ofGroup, read.Load(), size)
+		}
 	}
-	for furthestBehind := readers[0]; furthestBehind.next(); {
-		furthestBehind = slices.MinFunc(readers, func(a, b *reader) int { return cmp.Compare(a.checkpoint, b.checkpoint) })
+}
+
+// Workers lose their slices and spools at any place, even inside a transaction, and go on from the stores.
+func TestWorkersInAGapHaveTheSumsOfTheWholeGroup(t *testing.T) {
+	t.Parallel()
+	inside := 0
+	for seed := range uint64(6) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		w, _ := newRoomyWorld(t)
+		from := w.now
+		for range 1200 {
+			keys := make([]string, 1+rng.IntN(3)+rng.IntN(30)/29*rng.IntN(150))
+			for i := range keys {
+				keys[i] = fmt.Sprintf("%c%d", 'a'+rng.IntN(4), rng.IntN(500))
+			}
+			w.commit(100+rng.IntN(200)/199*1000, keys...)
+		}
+		w.subscribe(w.now)
+		readers := []*reader{w.read(Request{From: from, Slots: &Slots{Part: &pb.KeyPart{}}})}
+		for i := range uint32(4) {
+			readers = append(readers, w.read(Request{From: from + timestamp.TS(i)*tick/2, Slots: worker(i, 8)}))
+		}
+		for slices.ContainsFunc(readers, func(r *reader) bool { return r.checkpoint < w.now }) {
+			r := readers[rng.IntN(len(readers))]
+			r.next()
+			if c := r.Cursor.(*cursor); c.at.Inside() && c.summed == c.at.TS && rng.IntN(8) == 0 || rng.IntN(500) == 0 {
+				if c.replay.endSlice(); rng.IntN(2) == 0 {
+					c.leaveSpools()
+				}
+				if c.at.Inside() && c.summed == c.at.TS {
+					inside++
+				}
+			}
+		}
 	}
-	for _, r := range readers {
-		r.mustReach(w.now)
-	}
-	if size := int64(changes * w.history[0].Size()); read.Load() < size/2 || read.Load() > 2*size {
-		t.Errorf("they read %d bytes from the spools, for a gap of %d", read.Load(), size)
+	if inside < 20 {
+		t.Errorf("only %d slices were lost inside a transaction", inside)
 	}
 }

@@ -53,7 +53,7 @@ func streamKey(req Request) string {
 		key += fmt.Sprintf(" %q %q", sp.Start, sp.End)
 	}
 	if req.Slots != nil {
-		key += fmt.Sprintf(" by %d %q", req.Slots.Part.GetParts(), req.Slots.Part.GetSeparator())
+		key += req.Slots.rule()
 	}
 	return key
 }
@@ -169,6 +169,11 @@ func (c *copies) ofSlots(out change.Block, refs []log.Ref, mask uint64) change.B
 type Slots struct {
 	Part *pb.KeyPart
 	Mask uint64
+}
+
+// rule is the same for all that divide the keys alike.
+func (s *Slots) rule() string {
+	return fmt.Sprintf(" by %d %q", s.Part.GetParts(), s.Part.GetSeparator())
 }
 
 // keep appends the changes that are in the slots. They may lie in out's memory.

@@ -28,25 +28,29 @@ type Spool struct {
 	dir        string
 	blockBytes int
 	bins       [][]*Run
-	layers     int // The heaps that have been written. No two runs of one heap and bin overlap.
+	withSums   bool
+	digests    []*Run // One for each layer, if withSums is set.
+	layers     int    // The heaps that have been written. No two runs of one heap and bin overlap.
 }
 
-// NewSpool returns an empty spool, which will have dir to itself.
-func NewSpool(fs vfs.FS, dir string, blockBytes, bins int) *Spool {
-	return &Spool{fs: fs, dir: dir, blockBytes: blockBytes, bins: make([][]*Run, bins)}
+// NewSpool returns an empty spool, which will have dir to itself. It answers [Spool.Sums] only if withSums is set.
+func NewSpool(fs vfs.FS, dir string, blockBytes, bins int, withSums bool) *Spool {
+	return &Spool{fs: fs, dir: dir, blockBytes: blockBytes, bins: make([][]*Run, bins), withSums: withSums}
 }
 
 // A Heap is changes in any order, on their way into a spool.
 type Heap struct {
-	blocks []change.Block
-	bins   [][]entry
-	binOf  func(key []byte) int
-	bytes  int
+	blocks   []change.Block
+	bins     [][]entry
+	binOf    func(key []byte) int
+	bytes    int
+	withSums bool
+	digests  []entry
 }
 
 // NewHeap returns an empty heap. It calls binOf only if the spool has several bins.
 func (s *Spool) NewHeap(binOf func(key []byte) int) *Heap {
-	return &Heap{bins: make([][]entry, len(s.bins)), binOf: binOf}
+	return &Heap{bins: make([][]entry, len(s.bins)), binOf: binOf, withSums: s.withSums}
 }
 
 // Add keeps the block. It looks at each change now, when that is still in the CPU's cache.
@@ -57,7 +61,9 @@ func (h *Heap) Add(b change.Block) {
 			bin = h.binOf(r.Key())
 		}
 		h.bins[bin] = append(h.bins[bin], entry{r.TS(), uint32(len(h.blocks)), uint32(offset)})
-		offset += r.Size()
+		if offset += r.Size(); h.withSums {
+			h.digests = append(h.digests, digestEntry(r))
+		}
 	}
 	h.blocks, h.bytes = append(h.blocks, b), h.bytes+len(b)
 }
@@ -86,6 +92,10 @@ func (s *Spool) Write(h *Heap) error {
 			s.bins[bin], files[file] = append(s.bins[bin], run), append(files[file], stretch{run, order{h.blocks, entries}})
 			file++
 		}
+	}
+	if len(h.digests) > 0 {
+		run := &Run{fs: s.fs, path: s.fs.PathJoin(s.dir, fmt.Sprintf("%d-digests.run", s.layers))}
+		s.digests, files = append(s.digests, run), append(files, []stretch{{run, listDigests(h.digests, s.blockBytes)}})
 	}
 	var writers errgroup.Group
 	for _, stretches := range files {
@@ -116,7 +126,7 @@ func (s *Spool) writeFile(stretches []stretch) error {
 // a limit on this also limits the index, which is in memory.
 func (s *Spool) Bytes() int64 {
 	var disk, index int64
-	for _, runs := range s.bins {
+	for _, runs := range append(slices.Clip(s.bins), s.digests) {
 		for _, run := range runs {
 			disk, index = disk+run.bytes, index+run.indexBytes
 		}
@@ -124,20 +134,27 @@ func (s *Spool) Bytes() int64 {
 	return max(disk, index*int64(s.blockBytes)/indexBytesPerBlock)
 }
 
-// BinBytes returns the size of one bin's changes.
-func (s *Spool) BinBytes(bin int) (bytes int64) {
-	for _, run := range s.bins[bin] {
+func (s *Spool) runsOf(bins []int) (runs []*Run) {
+	for _, bin := range bins {
+		runs = append(runs, s.bins[bin]...)
+	}
+	return runs
+}
+
+// BinBytes returns the size of some bins' changes.
+func (s *Spool) BinBytes(bins []int) (bytes int64) {
+	for _, run := range s.runsOf(bins) {
 		bytes += run.bytes
 	}
 	return bytes
 }
 
-// MergeBytes returns the memory that Merge takes, which is a block of each layer.
+// MergeBytes returns the memory that Merge takes for each bin, which is a block of each layer.
 func (s *Spool) MergeBytes() int64 { return int64(s.layers * s.blockBytes) }
 
-// Merge calls emit with each change of a bin after the position and at or below upTo, in the feed's order. A record lasts for its call only.
-func (s *Spool) Merge(bin int, after change.Position, upTo timestamp.TS, emit func(change.Record) error) error {
-	runs := openRuns(s.bins[bin], after)
+// Merge calls emit with each change of some bins after the position and at or below upTo, in the feed's order. A record lasts for its call only.
+func (s *Spool) Merge(bins []int, after change.Position, upTo timestamp.TS, emit func(change.Record) error) error {
+	runs := openRuns(s.runsOf(bins), after)
 	for _, r := range *runs {
 		r.reuses = true
 	}

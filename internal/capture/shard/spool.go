@@ -36,8 +36,8 @@ func (s *Shard) stopSpools() {
 
 // NewSpool returns an empty spool, for a reader to sort the stores' history in. Its name
 // is random, because the readers of a shard that was closed may still be removing theirs.
-func (s *Shard) NewSpool(blockBytes, bins int) *Spool {
-	return &Spool{pending.NewSpool(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, spoolDir, rand.Text()), blockBytes, bins), s}
+func (s *Shard) NewSpool(blockBytes, bins int, withSums bool) *Spool {
+	return &Spool{pending.NewSpool(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, spoolDir, rand.Text()), blockBytes, bins, withSums), s}
 }
 
 // MaxSpoolBytes is the disk that all spools together may take. Beside a full spill,
