@@ -70,8 +70,8 @@ func BenchmarkVisible(b *testing.B) {
 	}
 	run("plain", watchPostgres, "postgres", "--url", l.URL)
 	run("history", watchPostgres, "postgres", "--url", l.URL, "--history")
-	broker := outside.StartKafka(b).Addr
-	run("kafka", func(ctx context.Context, name string, seen func(client.Timestamp)) {
+	var broker string
+	watchKafka := func(ctx context.Context, name string, seen func(client.Timestamp)) {
 		c, err := kgo.NewClient(kgo.SeedBrokers(broker), kgo.ConsumeTopics(name), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
 		must(b, err)
 		defer c.Close()
@@ -83,7 +83,12 @@ func BenchmarkVisible(b *testing.B) {
 				seen(client.Timestamp(ts))
 			})
 		}
-	}, "kafka", "--brokers", broker, "--topic-partitions=4")
+	}
+	broker = outside.StartKafka(b).Addr
+	run("kafka", watchKafka, "kafka", "--brokers", broker, "--topic-partitions=4")
+	// A real cluster has replicas in place of syncs.
+	broker = outside.StartStockKafka(b, "", "").Addr
+	run("unsynced", watchKafka, "kafka", "--brokers", broker, "--topic-partitions=4", "--allow-lossy-topics")
 }
 
 // BenchmarkAgainstLoaders times a sink, from its start to its exit, beside a program that has the same changes in memory and promises nothing.
@@ -108,6 +113,10 @@ func BenchmarkAgainstLoaders(b *testing.B) {
 				s := l.rangefeed(b, slices.Concat([]string{"sink"}, flags, []string{"--name", name, "--capture", l.CaptureAddrs()[0],
 					"--snapshot=false", "--from", from.String(), "--until", until.String()})...)
 				s.expectExit(b, 0, "")
+				var copying time.Time // What comes before is the same for a backlog of any size.
+				_, logged, _ := strings.Cut(s.output()[:strings.Index(s.output(), " level=INFO msg=copying")], "time=")
+				must(b, copying.UnmarshalText([]byte(logged[strings.LastIndex(logged, "=")+1:])))
+				b.ReportMetric(float64(len(changes))/time.Since(copying).Seconds(), "copying/s")
 				b.ReportMetric(float64(len(changes))/loader.Seconds(), "loader/s")
 				b.ReportMetric(float64(len(changes))/(time.Since(began)-loader).Seconds(), "sink/s")
 				b.ReportMetric(float64((s.cmd.ProcessState.UserTime()+s.cmd.ProcessState.SystemTime()).Microseconds())/float64(len(changes)), "cpu-µs/change")
@@ -116,17 +125,19 @@ func BenchmarkAgainstLoaders(b *testing.B) {
 	}
 	compare("postgres", func(name string) { l.upsert(name, changes) }, "postgres", "--url", l.URL)
 	broker := outside.StartKafka(b).Addr
-	compare("kafka", func(name string) {
-		c, err := kgo.NewClient(kgo.SeedBrokers(broker), kgo.ProducerBatchCompression(kgo.Lz4Compression()), kgo.DefaultProduceTopic(name), kgo.MaxBufferedRecords(100_000))
-		must(b, err)
-		defer c.Close()
-		_, err = kadm.NewClient(c).CreateTopic(b.Context(), 4, 1, nil, name)
-		must(b, err)
-		for _, change := range changes {
-			c.Produce(b.Context(), &kgo.Record{Key: change.Key, Value: change.Value}, nil)
-		}
-		must(b, c.Flush(b.Context()))
-	}, "kafka", "--brokers", broker, "--topic-partitions=4")
+	for name, codec := range map[string]kgo.CompressionCodec{"none": kgo.NoCompression(), "lz4": kgo.Lz4Compression()} {
+		compare("kafka_"+name, func(name string) {
+			c, err := kgo.NewClient(kgo.SeedBrokers(broker), kgo.ProducerBatchCompression(codec), kgo.DefaultProduceTopic(name), kgo.MaxBufferedRecords(100_000))
+			must(b, err)
+			defer c.Close()
+			_, err = kadm.NewClient(c).CreateTopic(b.Context(), 4, 1, nil, name)
+			must(b, err)
+			for _, change := range changes {
+				c.Produce(b.Context(), &kgo.Record{Key: change.Key, Value: change.Value}, nil)
+			}
+			must(b, c.Flush(b.Context()))
+		}, "kafka", "--brokers", broker, "--topic-partitions=4", "--compression", name)
+	}
 }
 
 // upsert copies the last change of each key among 20,000 into a temporary table, and from there into the table.

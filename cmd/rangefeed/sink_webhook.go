@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/redial"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 	"github.com/rangefeed/rangefeed/internal/sink/webhook"
@@ -30,6 +33,11 @@ id and the same bytes. Requests are signed as Standard Webhooks prescribes.`,
 	f.StringVar(&cfg.Secret, "secret", "", "the `SECRET` that signs requests (default: one that is made and kept in the outbox, as the file secret)")
 	f.StringVar(&cfg.Outbox, "outbox", "rangefeed-outbox", "a `DIR`, or s3://BUCKET/PREFIX, for the sink's progress and its last batches")
 	f.StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of an S3 service other than Amazon's")
+	var trust certs.Outside
+	f.StringVar(&trust.CA, "tls-ca", "", "PEM `FILE` of the authorities to trust for the endpoint, in place of the system's")
+	f.StringVar(&trust.Cert, "tls-cert", "", "PEM `FILE` of a client certificate for the endpoint, read again for each connection")
+	f.StringVar(&trust.Key, "tls-key", "", "PEM `FILE` of its private key")
+	f.StringVar(&cfg.Token, "bearer-token", "", "a `TOKEN` to send with each request; prefer RANGEFEED_BEARER_TOKEN")
 	before := f.Bool("before", false, "add each change's previous value")
 	require(cmd, "to")
 	return sinkVerb(cmd, "table", 500*time.Millisecond, func(_ string, set *tables.Set) (sink.Destination, error) {
@@ -44,7 +52,18 @@ id and the same bytes. Requests are signed as Standard Webhooks prescribes.`,
 		if f.Changed("before") {
 			cfg.Before = before
 		}
-		cfg.Tables = set
+		if strings.HasPrefix(cfg.URL, "http://") {
+			if err := refuseUnused(cmd, "with an http:// --to, which is not encrypted", "tls-ca", "tls-cert", "tls-key"); err != nil {
+				return nil, err
+			}
+		}
+		if (trust.Cert == "") != (trust.Key == "") {
+			return nil, errors.New("--tls-cert and --tls-key go together")
+		} else if err := trust.Check(); err != nil {
+			return nil, err
+		}
+		cfg := cfg // Each of a worker's partitions calls this.
+		cfg.Tables, cfg.Transport = set, trust.Transport(redial.Transport())
 		return webhook.New(cfg)
 	})
 }

@@ -112,22 +112,7 @@ func TestAKafkaSinkReplacesConnectionsThatHaveDiedInSilence(t *testing.T) {
 func TestARegistryIsShownACertificateAndAToken(t *testing.T) {
 	t.Parallel()
 	k, l, serve := outside.StartKafka(t), startLab(t), oneSchemaRegistry()
-	registry := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if len(r.TLS.PeerCertificates) == 0 || r.Header.Get("Authorization") != "Bearer SECRET" {
-			w.WriteHeader(http.StatusUnauthorized)
-			return
-		}
-		serve(w, r)
-	}))
-	registry.TLS = &tls.Config{ClientAuth: tls.RequestClientCert}
-	registry.StartTLS()
-	defer registry.Close()
-
-	// The sink shows the server's own certificate, which is also its authority.
-	cert, key := filepath.Join(t.TempDir(), "crt"), filepath.Join(t.TempDir(), "key")
-	private, err := x509.MarshalPKCS8PrivateKey(registry.TLS.Certificates[0].PrivateKey)
-	must(t, err, os.WriteFile(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600),
-		os.WriteFile(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: registry.Certificate().Raw}), 0o600))
+	registry, cert, key := startGuarded(t, serve)
 	run := func(flags ...string) process {
 		return l.catchUp(t, append([]string{"kafka", "--brokers", k.Addr, "--topic=loads", "--format=avro", "--schema-registry", registry.URL, "--schema-registry-ca", cert}, flags...)...)
 	}
@@ -139,5 +124,44 @@ func TestARegistryIsShownACertificateAndAToken(t *testing.T) {
 	logs += run("--schema-registry-cert", cert, "--schema-registry-key", key).exits(0, "").output()
 	if records := consume(t, k, "loads"); len(records) != 1 || strings.Contains(logs, "SECRET") {
 		t.Errorf("the topic has %v, and the sinks said:\n%s", records, logs)
+	}
+}
+
+// startGuarded serves only those who show a certificate, and the token SECRET.
+func startGuarded(t *testing.T, serve http.HandlerFunc) (_ *httptest.Server, cert, key string) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if len(r.TLS.PeerCertificates) == 0 || r.Header.Get("Authorization") != "Bearer SECRET" {
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		serve(w, r)
+	}))
+	server.TLS = &tls.Config{ClientAuth: tls.RequestClientCert}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+
+	// The sink shows the server's own certificate, which is also its authority.
+	cert, key = filepath.Join(t.TempDir(), "crt"), filepath.Join(t.TempDir(), "key")
+	private, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	must(t, err, os.WriteFile(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600),
+		os.WriteFile(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	return server, cert, key
+}
+
+func TestAWebhookIsShownACertificateAndAToken(t *testing.T) {
+	t.Parallel()
+	l, outbox := startLab(t), t.TempDir()
+	endpoint, cert, key := startGuarded(t, func(http.ResponseWriter, *http.Request) {})
+	run := func(flags ...string) process {
+		return l.catchUp(t, append([]string{"webhook", "--name=hook", "--to", endpoint.URL, "--outbox", outbox, "--tls-ca", cert}, flags...)...)
+	}
+	l.commit(t, "load/1", "1")
+	logs := run("--tls-cert", cert, "--tls-key", key).exits(1, "--bearer-token").output()
+	l.env = []string{"RANGEFEED_BEARER_TOKEN=SECRET"}
+	logs += run().exits(1, "--tls-cert").output()
+	logs += run("--tls-cert", cert).exits(2, "--tls-key").output()
+	logs += run("--tls-cert", cert, "--tls-key", key).exits(0, "").output()
+	if strings.Contains(logs+dumpFiles(t, outbox), "SECRET") {
+		t.Errorf("the token is in the outbox, or in this:\n%s", logs)
 	}
 }

@@ -49,7 +49,7 @@ func (e *endpoint) judge(ctx context.Context, resp *http.Response) error {
 	case code == http.StatusRequestEntityTooLarge:
 		return errTooLarge
 	case code == http.StatusGone, !e.hasTakenAny() && !saysLater(code):
-		return sink.Fatal(fmt.Errorf("%w; check --to, which must not redirect, and that the endpoint has the same secret", err))
+		return sink.Fatal(fmt.Errorf("%w; check --to, which must not redirect, and that the endpoint has the same secret; if it asks for a login, give --tls-cert or --bearer-token", err))
 	case rejectedFor >= rejectionPatience:
 		return sink.Fatal(fmt.Errorf("%w, as it has for %s; no event is skipped, so make it take this request, and start the sink again", err, rejectionPatience))
 	case code == http.StatusRequestTimeout, code == http.StatusGatewayTimeout:

@@ -40,6 +40,7 @@ var errTooLarge, errTooSlow = errors.New("too large"), errors.New("the request h
 type endpoint struct {
 	url    *url.URL
 	signer *webhooks.Webhook
+	token  string
 	client http.Client
 	// taken is the last event that it has taken from this process. If there is one, its address and the secret are right.
 	taken atomic.Pointer[mark]
@@ -180,6 +181,9 @@ func (e *endpoint) post(ctx context.Context, id string, body []byte) error {
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
+	if e.token != "" {
+		req.Header.Set("Authorization", "Bearer "+e.token)
+	}
 	req.Header.Set(webhooks.HeaderWebhookID, id)
 	req.Header.Set(webhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	req.Header.Set(webhooks.HeaderWebhookSignature, signature)

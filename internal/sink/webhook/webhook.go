@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"os"
 	"strings"
 
@@ -27,6 +28,9 @@ type Config struct {
 	// release that did not record whether they did.
 	Before *bool
 	Tables *tables.Set
+	// Transport, if not nil, carries the requests, as with the user's certificates. Token, if not empty, goes with each as a bearer's.
+	Transport http.RoundTripper
+	Token     string
 }
 
 // A Destination is an endpoint with its outbox.
@@ -52,6 +56,9 @@ func New(cfg Config) (*Destination, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if e.token = strings.TrimSpace(cfg.Token); cfg.Transport != nil {
+		e.client.Transport = cfg.Transport
 	}
 	store, place, err := objects.OpenPrivate(cfg.Outbox, cfg.S3Endpoint)
 	return &Destination{cfg: cfg, endpoint: e, objects: store, place: place, before: isTrue(cfg.Before)}, err
