@@ -63,8 +63,13 @@ func flinkTotals(t *testing.T, broker string) []string {
 	return flinkRows(t, setting, guide)
 }
 
-func flinkRows(t *testing.T, setting string, guide []string) (rows []string) {
-	for _, line := range linesBy(t, reader(append([]string{"Flink", setting}, guide...)...))[fmt.Sprint(len(guide))] {
+func flinkRows(t *testing.T, setting string, guide []string) []string {
+	return afterChanges(linesBy(t, reader(append([]string{"Flink", setting}, guide...)...))[fmt.Sprint(len(guide))])
+}
+
+// afterChanges returns the rows that a changelog of Flink's ends with.
+func afterChanges(changelog []string) (rows []string) {
+	for _, line := range changelog {
 		if row := line[len("+I"):]; line[0] == '+' {
 			rows = append(rows, row)
 		} else {

@@ -37,6 +37,16 @@ fetch_java() {
   mvn --quiet --batch-mode --file "$1/example" package org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies -DoutputDirectory="$1"
   cp "$1"/example/target/*.jar "$1"
 }
+# The Flink source is built as docs/flink.md says, and runs with only its own jar beside Flink's.
+fetch_flink() {
+  mkdir -p "$1"
+  cp -r ../java "$1/module"
+  mvn --quiet --batch-mode --file "$1/module/with-flink.xml" package
+  cp "$1"/module/flink/target/rangefeed-flink-*.jar "$1"
+  ln -s ../readers/Flink.class "$1"
+  (cd "$1" && ln -s ../readers/*.jar .)
+  javac -proc:none -cp "$1/*" -d "$1" java/flink/*.java
+}
 fetch_tikv() { jars "$1" && cp "$cache"/java/{rangefeed,gson,lz4}-*.jar "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/*.java; }
 fetch_tikv-old() { fetch_tikv "$1"; }
 fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
@@ -120,6 +130,7 @@ once iceberg-old
 once readers java/readers/*
 module=(../java/pom.xml ../java/src/main/java/io/rangefeed/*)
 once java "${module[@]}" ../examples/java/pom.xml ../examples/java/src/main/java/*
+once flink java/flink/* java/readers/* "${module[@]}" ../java/{with-flink,flink/pom}.xml ../java/flink/src/main/java/io/rangefeed/flink/*
 once tikv java/tikv/* "${module[@]}"
 once tikv-old java/tikv-old/* java/tikv/* "${module[@]}"
 wait $python

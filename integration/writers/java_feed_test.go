@@ -22,7 +22,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 )
 
-// A follower is Java's Feed. It takes the calls "open ADDRESSES OPTION...", "next", "position" and "ack".
+// A follower is Java's Feed. It takes the calls "open ADDRESSES OPTION...", "next", "position", "place" and "ack".
 type follower struct {
 	t  *testing.T
 	do func(string) (string, error)

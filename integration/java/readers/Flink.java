@@ -4,7 +4,7 @@ import org.apache.flink.table.api.TableResult;
 
 /**
  * Runs each argument as a statement of Flink SQL in a local cluster, and prints the changelog of
- * each query after the query's place among the arguments.
+ * each query after the query's place among the arguments. For a query that begins with REFUSED, it prints the causes of the failure instead.
  */
 public final class Flink {
   public static void main(String[] statements) throws Exception {
@@ -17,6 +17,16 @@ public final class Flink {
       if (statements[i].startsWith("SET ")) { // Only Flink's own command line knows this statement.
         String[] setting = statements[i].substring(4).split("=");
         flink.getConfig().set(setting[0], setting[1]);
+        continue;
+      }
+      if (statements[i].startsWith("REFUSED ")) {
+        try {
+          flink.executeSql(statements[i].substring("REFUSED ".length())).collect().forEachRemaining(row -> {});
+        } catch (RuntimeException failure) {
+          for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            System.out.println(i + "\t" + cause.getMessage());
+          }
+        }
         continue;
       }
       TableResult result = flink.executeSql(statements[i]);

@@ -13,6 +13,7 @@ public final class Follow {
     Calls.serve(words -> switch (words[0]) {
       case "open" -> open(words);
       case "position" -> feed.position() == null ? "none" : feed.position().ts() + "/" + feed.position().history();
+      case "place" -> feed.place().ts() + "/" + feed.place().history();
       case "ack" -> {
         feed.ack();
         yield "";

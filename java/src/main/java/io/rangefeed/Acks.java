@@ -37,6 +37,14 @@ final class Acks {
     }
   }
 
+  /** Sends one from the caller's thread. An empty history is left out. */
+  void sendNow(Position position, CaptureNodes through) throws FeedException, InterruptedException {
+    FeedException refusal = send(position, through);
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
   /** Throws the failure of an earlier acknowledgement, once. */
   synchronized void check() throws FeedException {
     FeedException earlier = failure;
@@ -118,7 +126,9 @@ final class Acks {
   private FeedException send(Position position, CaptureNodes tried) throws InterruptedException {
     JsonObject body = new JsonObject();
     body.addProperty("ts", Long.toString(position.ts()));
-    body.addProperty("history", position.history());
+    if (!position.history().isEmpty()) {
+      body.addProperty("history", position.history());
+    }
     try {
       while (true) {
         try {

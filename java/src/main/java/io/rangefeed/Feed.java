@@ -93,7 +93,7 @@ public final class Feed implements AutoCloseable {
       return set("if_new", Long.toString(ts));
     }
 
-    /** Reads the changes above a position. A cluster that does not hold everything up to there refuses it. */
+    /** Reads what follows a position, or a {@link Feed#place}. A cluster that does not hold everything up to there refuses it. */
     public Builder from(Position position) {
       return from(position.ts()).set("history", position.history());
     }
@@ -170,6 +170,14 @@ public final class Feed implements AutoCloseable {
       });
     }
 
+    /** Has the {@code consumer} hold the history above a timestamp, without a feed, and waits for the cluster. An earlier one changes nothing. */
+    public void ack(long ts) throws FeedException, InterruptedException {
+      if (!query.containsKey("consumer")) {
+        throw new IllegalStateException("only a consumer can acknowledge");
+      }
+      acksOf(query).sendNow(new Position(ts, ""), nodes());
+    }
+
     /** Returns once a node has accepted the feed. */
     public Feed open() throws FeedException, InterruptedException {
       Feed feed = new Feed(nodes(), new LinkedHashMap<>(query));
@@ -209,7 +217,15 @@ public final class Feed implements AutoCloseable {
   private Feed(CaptureNodes nodes, Map<String, List<String>> query) {
     this.nodes = nodes;
     this.query = query;
-    acks = new Acks("/v1/consumers/" + escape(query.getOrDefault("consumer", List.of("")).get(0)) + "/ack");
+    acks = acksOf(query);
+    if (query.containsKey("history")) {
+      lineage = Lineage.at(new Position(Long.parseLong(query.get("from").get(0)), query.get("history").get(0)));
+      position = lineage == null || lineage.inSnapshot ? null : lineage.resume;
+    }
+  }
+
+  private static Acks acksOf(Map<String, List<String>> query) {
+    return new Acks("/v1/consumers/" + escape(query.getOrDefault("consumer", List.of("")).get(0)) + "/ack");
   }
 
   /** Takes the capture nodes as host:port, with commas between them, in order of preference. */
@@ -257,6 +273,14 @@ public final class Feed implements AutoCloseable {
    */
   public Position position() {
     return position;
+  }
+
+  /**
+   * Returns a position that covers exactly the rows and changes that {@link #next} has given, even amid a snapshot or a transaction.
+   * A feed from there, of the same keys and without {@code snapshot}, goes on with the next one. Only this module can read it.
+   */
+  public Position place() {
+    return lineage.place();
   }
 
   /**

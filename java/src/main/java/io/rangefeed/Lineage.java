@@ -4,6 +4,8 @@ import io.rangefeed.Event.Change;
 import io.rangefeed.Event.Checkpoint;
 import io.rangefeed.Event.Row;
 import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.Comparator;
 import java.util.Objects;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
@@ -23,6 +25,10 @@ final class Lineage {
   }
 
   static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
+  private static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+  /** Parts a node's history from what {@link #place} adds to it. The other languages have marks of their own. */
+  private static final String MARK = "~java.";
+  private static final int PLACE_BYTES = 1 + 5 * Long.BYTES;
 
   /** The last checkpoint received, from which the next connection starts. */
   Position resume;
@@ -44,6 +50,39 @@ final class Lineage {
     last = new Change(start.ts(), ByteString.EMPTY, null, null);
   }
 
+  /** Returns a position that covers exactly the rows and changes that have been handed out. */
+  Position place() {
+    if (!inSnapshot && handed.count == 0) {
+      return resume;
+    }
+    ByteString key = inSnapshot ? lastRow : last.key();
+    ByteBuffer bytes = ByteBuffer.allocate(PLACE_BYTES + key.size()).put((byte) (inSnapshot ? 1 : 0)).putLong(last.ts());
+    key.copyTo(bytes.putLong(handed.count).putLong(handed.digest).putLong(promised.count).putLong(promised.digest));
+    return new Position(resume.ts(), resume.history() + MARK + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array()));
+  }
+
+  /** Undoes {@link #place}. It returns null for a position that a node can take as it is. */
+  static Lineage at(Position place) {
+    int mark = place.history().indexOf(MARK);
+    if (mark < 0) {
+      return null;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(place.history().substring(mark + MARK.length())));
+    if (bytes.remaining() < PLACE_BYTES) {
+      throw new IllegalArgumentException("the position's history has been cut short: store all of it");
+    }
+    Lineage lineage = new Lineage(new Position(place.ts(), place.history().substring(0, mark)), bytes.get() == 1);
+    long lastTs = bytes.getLong();
+    lineage.handed = new Sum(bytes.getLong(), bytes.getLong());
+    lineage.promised = new Sum(bytes.getLong(), bytes.getLong());
+    if (lineage.inSnapshot) {
+      lineage.lastRow = ByteString.copyFrom(bytes);
+    } else {
+      lineage.last = new Change(lastTs, ByteString.copyFrom(bytes), null, null);
+    }
+    return lineage;
+  }
+
   void reconnected() {
     repeating = true;
     carried = handed;
@@ -61,7 +100,7 @@ final class Lineage {
   }
 
   Row accept(Row row) throws FeedException {
-    if (!inSnapshot || Cluster.ORDER.compare(row.key(), lastRow) <= 0) {
+    if (!inSnapshot || ORDER.compare(row.key(), lastRow) <= 0) {
       throw broken("the row " + row.key().toStringUtf8() + " is out of place");
     }
     lastRow = row.key();
@@ -77,7 +116,7 @@ final class Lineage {
     if (inSnapshot || change.ts() <= resume.ts()) {
       throw broken("a change at " + change.ts() + " arrived with the checkpoint at " + resume.ts());
     }
-    if (change.ts() < last.ts() || change.ts() == last.ts() && Cluster.ORDER.compare(change.key(), last.key()) <= 0) {
+    if (change.ts() < last.ts() || change.ts() == last.ts() && ORDER.compare(change.key(), last.key()) <= 0) {
       if (!repeating) {
         throw broken(change.key().toStringUtf8() + " at " + change.ts() + " is out of order");
       }

@@ -1,0 +1,137 @@
+package io.rangefeed.flink;
+
+import io.rangefeed.Position;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.flink.api.connector.source.SourceEvent;
+import org.apache.flink.api.connector.source.SplitEnumerator;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.api.connector.source.SplitsAssignment;
+import org.apache.flink.util.FlinkRuntimeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses where a new job begins, deals out its partitions, and holds the history that its last checkpoint needs.
+ * When the parallelism changes, Flink itself deals the readers' partitions out again.
+ */
+final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
+  /** The count of partitions is 0 until the job has begun. The waiting ones are those that no reader has. */
+  record State(int count, List<Partition> waiting) {
+    void write(DataOutput out) throws IOException {
+      out.writeInt(count);
+      out.writeInt(waiting.size());
+      for (Partition partition : waiting) {
+        partition.write(out);
+      }
+    }
+
+    static State read(DataInput in) throws IOException {
+      State state = new State(in.readInt(), new ArrayList<>());
+      for (int left = in.readInt(); left > 0; left--) {
+        state.waiting.add(Partition.read(in));
+      }
+      return state;
+    }
+  }
+
+  /** A reader's word that a completed checkpoint of Flink's has these partitions up to these timestamps. */
+  record Stored(Map<Integer, Long> byIndex) implements SourceEvent {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Enumerator.class);
+  /** Each acknowledgement is a durable write on control. */
+  private static final long HOLD_EVERY_MS = 1_000;
+
+  private final Settings settings;
+  private final SplitEnumeratorContext<Partition> context;
+  private final List<Partition> waiting;
+  private final Map<Integer, Long> stored = new HashMap<>();
+  private int count;
+  /** The lowest stored timestamp, once every partition has one. */
+  private volatile long needed;
+  /** Only the thread that calls the cluster uses it. */
+  private long held;
+
+  Enumerator(Settings settings, SplitEnumeratorContext<Partition> context, State state) {
+    this.settings = settings;
+    this.context = context;
+    count = state.count;
+    waiting = new ArrayList<>(state.waiting);
+  }
+
+  @Override
+  public void start() {
+    if (count == 0) {
+      context.callAsync(settings::begin, this::begin);
+    }
+    context.callAsync(this::hold, (none, failure) -> {
+      if (failure != null) {
+        LOG.warn("cannot move the hold of the consumer {}, so the cluster keeps more history than the job needs, or less", settings.consumer(), failure);
+      }
+    }, HOLD_EVERY_MS, HOLD_EVERY_MS);
+  }
+
+  private void begin(Position place, Throwable failure) {
+    if (failure != null) {
+      throw new FlinkRuntimeException("cannot begin to read from " + settings.addresses() + ": " + failure.getMessage(), failure);
+    }
+    count = settings.partitions() != 0 ? settings.partitions() : Math.min(context.currentParallelism(), RangefeedSource.MAX_PARTITIONS);
+    for (int index = 0; index < count; index++) {
+      waiting.add(new Partition(settings.prefixes(), index, count, place));
+    }
+    context.registeredReaders().keySet().forEach(this::addReader);
+  }
+
+  /** A reader gets all its partitions before it is told that there are no more, since its watermark must wait for each. */
+  @Override
+  public void addReader(int reader) {
+    if (count == 0) {
+      return;
+    }
+    List<Partition> share = waiting.stream().filter(partition -> partition.index() % context.currentParallelism() == reader).toList();
+    if (!share.isEmpty()) {
+      waiting.removeAll(share);
+      context.assignSplits(new SplitsAssignment<>(Map.of(reader, share)));
+    }
+    context.signalNoMoreSplits(reader);
+  }
+
+  /** They go to the same reader once it has restarted. */
+  @Override
+  public void addSplitsBack(List<Partition> partitions, int reader) {
+    waiting.addAll(partitions);
+  }
+
+  @Override
+  public void handleSplitRequest(int reader, String host) {}
+
+  @Override
+  public void handleSourceEvent(int reader, SourceEvent event) {
+    stored.putAll(((Stored) event).byIndex);
+    if (stored.size() == count) {
+      needed = stored.values().stream().min(Long::compare).orElseThrow();
+    }
+  }
+
+  private Void hold() throws Exception {
+    long ts = needed;
+    if (ts > held) {
+      settings.hold(ts);
+      held = ts;
+    }
+    return null;
+  }
+
+  @Override
+  public State snapshotState(long checkpoint) {
+    return new State(count, List.copyOf(waiting));
+  }
+
+  @Override
+  public void close() {}
+}
