@@ -51,6 +51,42 @@ A command that is killed between that report and its commit has the live databas
 The children get new ids, and the parents' names are released. With the names kept, a child would have inherited its parent's count of early discards, which it could never match.
 Kafka was left out because a topic's partitions each have one writer, and Parquet and webhooks because their files and sequences belong to a partition. OpenSearch could follow.
 
+## Figures
+
+The goal was 200,000 changes a second into PostgreSQL, with closed periods and eight workers. **It is missed: workers carry what fixed partitions did.**
+These are runs of `BenchmarkLedgerBacklog` with 3 million changes and eight workers, in the order 8, 16, 24, 16, 8, 16. The machine was a quiet AMD EPYC of 32 virtual cores, which also carried the cluster and PostgreSQL 15.
+
+| Partitions | Applied, each second | With the periods closed | CPU seconds of the whole run, with its writers |
+|---|---|---|---|
+| 8 | 113,000 and 176,000 | 95,000 and 119,000 | 614 and 558 |
+| 16 | 142,000, 142,000 and 160,000 | 121,000, 105,000 and 112,000 | 701, 753 and 715 |
+| 24 | 120,000 | 90,000 | 903 |
+
+**A wrong guess.** We expected the eight writing sessions to be the limit, and more partitions to lift it. With 16 or 24, about 20 cores were busy and each change cost more.
+One likely reason, which we did not isolate, is that each lane visits every change of its time to find its own keys. So N lanes read the history N times.
+The last close came 4 to 8 seconds after the last change, which is up to a third of so short a run.
+
+A profile on a crowded machine was flat. PostgreSQL had about half of the samples, and its first function, the search for a buffer, had 7% of those. Nothing was tuned.
+What to try next: fewer lanes than partitions, or a column of the history that names the lane; a longer backlog; and PostgreSQL on a machine of its own.
+
+Among 16 partitions on a crowded machine, those of seven stopped workers were being copied again within 1.5 s.
+
+## What the sink's record has not replaced
+
+The plan was for the record in control to replace the code for ownership, standbys and reports, and the flags that are orders, and so to leave fewer lines and flags. That has not happened.
+
+| | `c8955f36` | With workers, splits, receipts and reloads |
+|---|---|---|
+| Lines under `internal/sink`, without tests | 30,650 | 39,500 |
+| Distinct flags of the seven kinds | 80 | 91 |
+
+Only the standby's own loop has gone, into that of the workers. The record also clears the failed starts that gave another number of partitions.
+
+- **Reports and ownership** must stay while control serves sinks of `c8955f36`, and while a new sink runs on cluster version 3, which has no records. Both are promised for this upgrade.
+  Nor is much of that code an election. Most tells a restored destination from a copy, which an epoch cannot.
+- **`--discard`, `--resend` and `--drop`** apply to one start. An order in the record would outlast it, and apply to a restored backup too, so each needs a rule for when it is done.
+  We built none. With workers, the command with `--until 0` gives such an order once, and the workers need not be stopped for it.
+
 ## The model
 
 `TestWorkersHandPartitionsOver` runs whole workers against control's own rules, in simulated time, through starts, stops, kills, pauses, copies that are no workers, and strangers.

@@ -130,6 +130,9 @@ func DescribeRecords(r *pb.SinkRecords, reports *pb.SinksRecord, holds []*pb.Hol
 		s := add(familyOf(line.Name))
 		s.Partitions = append(s.Partitions, line)
 	}
+	for _, s := range all { // Partition 10 comes after 9.
+		slices.SortStableFunc(s.Partitions, func(a, b adminapi.Sink) int { return cmp.Compare(len(a.Name), len(b.Name)) })
+	}
 	for _, s := range r.Sinks {
 		if s.Paused != 0 {
 			add(s.Name)
