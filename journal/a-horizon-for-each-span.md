@@ -38,7 +38,7 @@ The word is in over 130 files. Each use is of one of these kinds.
 - **A range's log carries a horizon.** A leader puts its horizon into an entry that bars an old transaction, and followers take it as their own. The entry does not say which keys are spared. So a store has two: `Horizon` for transactions, which entries raise, and `History`, which only notices and snapshots raise. Collection and reads of history use only the second.
   It is written to the store's record at version 3 too, whenever the two differ. A store could otherwise get such an entry just before it heard of version 4, restart, and take it for a horizon of all keys.
 - **A sink reads other keys at different times.** The load of one table is a feed of that table alone, so it may add to a hold's keys but never be the first to name them. Keys are never taken away, since a sink may be started with a wrong tables file and then with the right one.
-- **A sink acknowledges under names that it never reads with,** such as that of its periods. Those copy the keys of its own name. They may trail it by more than the retention, so their acknowledgements are accepted below the horizon of a table that was added later.
+- **A sink acknowledges under names that it never reads with,** such as that of its periods. Those copy the keys of its own name. They may trail it by more than the retention, and a new partition acknowledges before any feed has named its keys. So a sink's acknowledgement is refused only if none of its keys has history there.
 - **A standby holds for its parent's consumers,** and a demotion is refused if it lacks some consumer's history. Both checks compared the parent's one horizon with the hold, and would have passed over every spared consumer. They now use each consumer's keys.
 - **After a promotion that may have lost commits,** an inherited hold is put just below the horizon, so that its consumer must bring its own position. That must be the lowest horizon of its keys. Held keys can be more than the feed's, and the feed would otherwise be served.
 
@@ -55,6 +55,7 @@ The word is in over 130 files. Each use is of one of these kinds.
 - `TestEachConsumerKeepsTheHistoryOfItsOwnKeysAndOfNoOthers` runs control's real rules against consumers that know what they were promised, for 2,000 seeds.
 - `TestNoStoreCollectsSparedKeysOrClaimsHistoryThatItLacks` runs real replicas through splits, merges, moves, restarts and late notices.
 - One test takes a stopped consumer through a merge, a crash, two backups, a switchover and `gc --force`, on real processes.
+- Others take one through an upgrade, and through `recover control`.
 - Seventeen bugs were planted, from `hold-of-all-keys` to `forgets-by-highest-horizon`, and each was caught. The tests were written just after the code, and found no bug in it. The traps above came from reading every use.
 - The history checker took any refusal's horizon for that of all keys. It still does if the horizon was forced there, or if all named consumers read those same keys. Otherwise the refusal binds only requests that include its keys, and is held only against the consumers that do.
 

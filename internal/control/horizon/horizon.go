@@ -5,7 +5,7 @@
 //   - Each key's horizon never falls, and never passes the resolved timestamp.
 //   - Unless forced, it never passes now minus the retention, or a hold of that key that has
 //     not lapsed. Leaps of the timestamps count towards neither.
-//   - No consumer's hold is placed below the horizon of any of its keys.
+//   - No reader's hold is placed below the horizon of any of its keys. For a sink's, see [AckFor].
 //
 // The functions change a record in place and do no I/O. Each may be run again on
 // its own result, and changes nothing if it returns an error.
@@ -163,10 +163,10 @@ func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
 // The first acknowledgement may lie below a provisional hold. Otherwise a look at
 // the feed under a name would keep it from being given an earlier position.
 func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
-	return ack(r, name, ts, Find(r, name).GetKeys())
+	return ack(r, name, ts, Find(r, name).GetKeys(), wholeFrom)
 }
 
-func ack(r *pb.HorizonRecord, name string, ts timestamp.TS, keys *pb.HeldKeys) (at timestamp.TS, ok bool, err error) {
+func ack(r *pb.HorizonRecord, name string, ts timestamp.TS, keys *pb.HeldKeys, horizonOf func(*pb.HorizonRecord, *pb.HeldKeys) uint64) (at timestamp.TS, ok bool, err error) {
 	old := Find(r, name)
 	if old.GetGroup() != nil && uint64(ts) > old.Ts {
 		return 0, false, errAckOfGroup
@@ -178,7 +178,8 @@ func ack(r *pb.HorizonRecord, name string, ts timestamp.TS, keys *pb.HeldKeys) (
 	if old != nil && !old.Provisional {
 		ts = max(ts, timestamp.TS(old.Ts))
 	}
-	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough, SnapshotBegan: old.GetSnapshotBegan(), Keys: keys})
+	h := &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough, SnapshotBegan: old.GetSnapshotBegan(), Keys: keys}
+	return placeFrom(r, h, horizonOf(r, keys))
 }
 
 // SetBack lowers a hold, for a sink whose destination has gone back. It leaves alone one that would then keep no history.
@@ -253,7 +254,11 @@ func Find(r *pb.HorizonRecord, name string) *pb.Hold {
 }
 
 func place(r *pb.HorizonRecord, h *pb.Hold) (at timestamp.TS, ok bool, err error) {
-	if h.Ts < wholeFrom(r, h.Keys) {
+	return placeFrom(r, h, wholeFrom(r, h.Keys))
+}
+
+func placeFrom(r *pb.HorizonRecord, h *pb.Hold, horizon uint64) (at timestamp.TS, ok bool, err error) {
+	if h.Ts < horizon {
 		return 0, false, nil
 	}
 	if err := insert(r, h); err != nil {

@@ -61,16 +61,12 @@ func keysAfter(r *pb.HorizonRecord, h *pb.Hold, told *pb.HeldKeys, all bool) *pb
 	return told
 }
 
-// AckFor is Ack for a name under which a sink acknowledges without reading. It gets the keys of the sink's own.
+// AckFor is Ack by a sink, under its own name or one with which it never reads. The hold gets the keys of the sink's own.
+//
+// It is refused only if none of those keys has history there, and the sink's feeds find out the rest. A new partition acknowledges
+// before a feed has named its keys, and a name that trails the sink's own needs no history of a table from before that was added.
 func AckFor(r *pb.HorizonRecord, sink, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
-	h := Find(r, name)
-	keys := keysAfter(r, h, Find(r, sink).GetKeys(), true)
-	if h != nil && !h.Provisional && h.Ts >= goneBelow(r, h.Keys) && uint64(ts) < wholeFrom(r, keys) {
-		// It trails the sink's own, and needs no history of a table from before that was added.
-		h.Ts, h.Keys = max(h.Ts, uint64(ts)), keys
-		return timestamp.TS(h.Ts), true, nil
-	}
-	return ack(r, name, ts, keys)
+	return ack(r, name, ts, keysAfter(r, Find(r, name), Find(r, sink).GetKeys(), true), goneBelow)
 }
 
 // ShareKeys gives the keys of a sink's hold to its other names, unless those are readers'.

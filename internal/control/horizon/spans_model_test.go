@@ -237,6 +237,21 @@ func TestASinksOtherNameGoesOnWhenATableIsAddedAboveIt(t *testing.T) {
 	}
 }
 
+func TestASinksNewPartitionHoldsItsHistoryBeforeItHasRead(t *testing.T) {
+	t.Parallel()
+	r := sparing(t)
+	if _, ok, _ := AckFor(r, "s.1", "s.1", hour(101)); !ok {
+		t.Fatal("it is refused")
+	}
+	Delete(r, "a")
+	Policy{MaxHold: 72 * time.Hour}.Advance(r, Moment{Resolved: hour(120), Now: hour(120)})
+	_, _, _ = Start(r, "s.1", hour(101), &pb.Claim{Owner: pb.SinkOwner, Keys: heldTables("a")})
+	Policy{MaxHold: 72 * time.Hour}.Advance(r, Moment{Resolved: hour(121), Now: hour(121)})
+	if of := Of(r); of.At([]byte("a")) != hour(101) || of.Top() != hour(121) {
+		t.Errorf("got %v", r)
+	}
+}
+
 func TestHoldsBeyondTheRoomForKeysKeepAll(t *testing.T) {
 	t.Parallel()
 	r := &pb.HorizonRecord{}

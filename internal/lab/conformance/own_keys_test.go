@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,4 +74,18 @@ func TestManyReadersOfOnePrefixEachGetAllItsChanges(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAStoppedConsumersHistoryOutlivesTheLossOfControl(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--gc-ttl=2s"}}})
+	at := s.feed("prefix=rate/&consumer=rates&if_new=now").position(s.commit("rate/1", "a"))
+	missed := slices.Concat(s.commit("rate/1", "b"), s.commit("rate/1", "c"))
+	s.eventually("a store has given up the other keys' history", func() bool {
+		_, err := s.db.GetSnapshot(uint64(missed[1].TS)).Get(s.context(), []byte("load/1"))
+		return strings.Contains(fmt.Sprint(err), "horizon")
+	})
+	s.rebuildControl()
+	s.restart(nil, intact)
+	s.same(s.feed("prefix=rate/&consumer=rates&from=%d", at.TS).past(missed[1].TS), missed)
+	s.call(s.capture, "GET /v1/feed?prefix=load/&from=%d", at.TS).is(410)
 }
