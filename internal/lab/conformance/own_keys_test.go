@@ -82,10 +82,11 @@ func TestAStoppedConsumersHistoryOutlivesTheLossOfControl(t *testing.T) {
 	missed := slices.Concat(s.commit("rate/1", "b"), s.commit("rate/1", "c"))
 	s.eventually("a store has given up the other keys' history", func() bool {
 		_, err := s.db.GetSnapshot(uint64(missed[1].TS)).Get(s.context(), []byte("load/1"))
-		return strings.Contains(fmt.Sprint(err), "horizon")
+		return strings.Contains(fmt.Sprint(err), "below the garbage-collection horizon")
 	})
+	s.Stop()
 	s.rebuildControl()
 	s.restart(nil, intact)
-	s.same(s.feed("prefix=rate/&consumer=rates&from=%d", at.TS).past(missed[1].TS), missed)
+	s.same(s.feed("prefix=rate/&consumer=rates&from=%d&accept_loss=%s", at.TS, s.fullStatus().Losses[0].ID).past(missed[1].TS), missed)
 	s.call(s.capture, "GET /v1/feed?prefix=load/&from=%d", at.TS).is(410)
 }
