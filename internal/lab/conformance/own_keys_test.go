@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -44,7 +45,7 @@ func TestAConsumerAndAGroupHoldOnlyTheirOwnKeysOnceTheUpgradeIsFinal(t *testing.
 	eta := s.commit("eta/1", "b")
 	s.feed("prefix=rate/&consumer=rates")
 	s.eventually("the other keys' history is given up", func() bool {
-		return s.request(s.capture, fmt.Sprintf("GET /v1/feed?prefix=load/&from=%d&until=%[1]d", eta[0].TS), "").StatusCode == 410
+		return s.request(s.capture, fmt.Sprintf("GET /v1/feed?prefix=load/&from=%d&until=%[1]d", eta[0].TS), "").StatusCode == http.StatusGone
 	})
 	s.same(s.feed("prefix=rate/&consumer=rates").past(rate[0].TS), rate)
 	s.same(s.feed("prefix=eta/&from=%d", held.Horizon).past(eta[0].TS), eta)
