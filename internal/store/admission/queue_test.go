@@ -262,18 +262,60 @@ func TestAFloodOfReadsKeepsNoBeginningWaiting(t *testing.T) {
 	}
 }
 
-func TestAnExemptEntryLeavesTheWindowOnce(t *testing.T) {
+func TestTheEndOfAPartTakesNoRoomInTheWindow(t *testing.T) {
 	for _, ticks := range []int{0, 1, windowTicks, 2 * windowTicks} {
 		r := newRig()
-		ticket := r.Exempt(r.Proposed(Feed, 0))
+		ticket := r.ProposedPart(Feed, 0, false)
 		for range ticks {
 			r.tick()
 		}
 		r.Settled(ticket)
-		r.Exempt(r.Proposed(Feed, 0))
+		for range wholeEntry {
+			r.ProposedPart(Feed, 0, false)
+		}
 		r.add(100, Beginning)
 		if ran := r.turn(func(class Class) { r.Proposed(class, 0) }); ran[Beginning] != r.limits.Window {
 			t.Errorf("after %d ticks, an empty window let in %v", ticks, ran)
+		}
+	}
+}
+
+// carry offers parts of one size to a store whose ticks take so long, and returns how many it lets in each second in the end,
+// and how many are then in flight. A part settles after a round, and no more than capacity do in a second.
+func carry(offered, capacity, bytes int, tick, round time.Duration) (rate, inFlight int) {
+	r := newRig()
+	r.Queue = NewQueue(DefaultLimits(), func(Class) {})
+	var flying fifo[Ticket]
+	for r.now < 10*time.Second {
+		for room := capacity * int(tick) / int(time.Second); room > 0 && len(flying) > 0 && r.now-flying[0].since >= round; room-- {
+			r.Settled(flying.pop())
+		}
+		r.add(offered*int(tick)/int(time.Second), Beginning)
+		ran := r.turn(func(class Class) { flying = append(flying, waiting[Ticket]{r.ProposedPart(class, bytes, true), r.now}) })
+		if r.now >= 8*time.Second {
+			rate += ran[Beginning]
+		}
+		r.Elapse(tick)
+		r.Tick(r.now+tick, 0)
+	}
+	return rate / 2, len(flying)
+}
+
+// A window that such rounds shrink lets fewer entries settle, and so shrinks further.
+func TestRoundsThatAreLongAtAnyLoadDoNotCloseTheWindowToParts(t *testing.T) {
+	const offered = 2000
+	if rate, _ := carry(offered, 100*offered, 500, 50*time.Millisecond, 200*time.Millisecond); rate < offered*95/100 {
+		t.Errorf("a starved store with rounds of 200 ms let in %d of %d parts a second", rate, offered)
+	}
+}
+
+func TestNoMorePartsAreInFlightThanSettleInAShortTime(t *testing.T) {
+	for bytes, capacity := range map[int]int{500: 2000, 8000: 200} {
+		for _, tick := range []time.Duration{tickInterval, 5 * tickInterval} {
+			rate, inFlight := carry(10*capacity, capacity, bytes, tick, 0)
+			if round := time.Duration(inFlight) * time.Second / time.Duration(capacity); round > 450*time.Millisecond || rate < capacity*95/100 {
+				t.Errorf("parts of %d bytes, ticks of %s: %d of %d a second were let in, and a round takes %s", bytes, tick, rate, capacity, round)
+			}
 		}
 	}
 }

@@ -260,7 +260,7 @@ func TestALeaderWhoseFramesComeSecondsLateIsReplacedWithoutControl(t *testing.T)
 	}
 }
 
-func TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
+func TestAStoresEchoDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
 	t.Parallel()
 	const late = 4 * peers.EchoJitter
 	// worstDelay returns the most that store 1 reports while all that some peers send it comes late, but steadily.
@@ -280,7 +280,10 @@ func TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
 				l.held = false
 			}
 			c.turn()
-			worst = max(worst, c.nodes[1].host.Delay())
+			worst = max(worst, c.nodes[1].host.Stats().EchoDelay)
+			if delay := c.nodes[1].host.Delay(); delay > 0 {
+				t.Fatalf("a store in which nothing waits tells the oracle of a delay of %s", delay)
+			}
 		}
 		return worst
 	}

@@ -49,7 +49,7 @@ type Stats struct {
 	Load                        Load
 	HotKey                      admission.HotKey
 	Parts                       parts.Stats
-	PushAge, Delay              time.Duration
+	PushAge, Delay, EchoDelay   time.Duration
 	// Synced is the count of synced writes.
 	Synced uint64
 	// Whole says that every replica has caught up since the start.
@@ -67,6 +67,7 @@ type Stats struct {
 func (mon *monitor) stats() Stats {
 	s := Stats{Counts: mon.counts, Replicas: mon.replicas.byKey.Len(), Leaders: mon.roles.led, LogBytes: mon.replicas.logBytes, Synced: mon.peers.Self.Synced}
 	s.Frames, s.Suspicions = mon.peers.Frames, mon.peers.Suspicions
+	s.EchoDelay = mon.peers.EchoDelay()
 	s.Delay, s.PushAge, s.Whole = mon.scheduler.delay(), mon.pusher.Age(), mon.peers.Self.WholeSince == mon.peers.Self.Incarnation
 	s.Locks, s.OldTransactions, s.Queued, s.HotKey = mon.quota.Held, mon.pusher.Old(), mon.scheduler.queue.Waiting(), mon.scheduler.hotKeys.Hottest()
 	s.Leaderless, s.Recording = mon.listLeaderless(), mon.rejoin.Recording()
