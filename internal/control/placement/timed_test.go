@@ -107,7 +107,11 @@ func TestFullStoresAreReplacedAndFilledWithFewNeedlessMoves(t *testing.T) {
 			})
 			needed += held(c.added).sum
 			all := held(slices.DeleteFunc(ids(1, uint64(len(w.stores))), func(id uint64) bool { return slices.Contains(c.emptied, id) }))
-			t.Logf("done after %s; %d moves for %d replicas; stores have %d to %d", took, w.moves, needed, all.least, all.most)
+			var peers spread
+			for _, n := range w.dir.Peers() {
+				peers.add(n)
+			}
+			t.Logf("done after %s; %d moves for %d replicas; stores have %d to %d, and %d peers on average and %d at most", took, w.moves, needed, all.least, all.most, peers.sum/peers.n, peers.most)
 			if took == 0 || 100*w.moves > c.percent*needed {
 				t.Error("it did not finish, or made too many moves")
 			}
