@@ -31,11 +31,8 @@ func (s site) connect(t *testing.T, how kv.Protocol, tamper func(*kvrpcpb.Prewri
 	db, err := kv.Connect(t.Context(), kv.Config{Control: s.ControlAddrs(), Commit: how})
 	succeed(t, err)
 	t.Cleanup(func() { db.Close() })
-	if tamper != nil {
-		db.SendPartsThroughTiKV()
-	}
 	secondPhases := new(atomic.Int64)
-	db.TiKV().SetTiKVClient(wire{db.TiKV().GetTiKVClient(), func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
+	pass := func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
 		if req.Type == tikvrpc.CmdCommit {
 			secondPhases.Add(1)
 		}
@@ -43,7 +40,12 @@ func (s site) connect(t *testing.T, how kv.Protocol, tamper func(*kvrpcpb.Prewri
 			return tamper(part, send)
 		}
 		return send()
-	}})
+	}
+	if tamper != nil {
+		s.intercept(t, db)(pass)
+	} else {
+		db.TiKV().SetTiKVClient(wire{db.TiKV().GetTiKVClient(), pass})
+	}
 	return db, secondPhases
 }
 
@@ -166,93 +168,95 @@ func TestADBDoesTheSameInWhicheverProtocolTheClusterAsksFor(t *testing.T) {
 }
 
 func TestASequencedCommitIsAppliedOnceWhateverBecomesOfItsParts(t *testing.T) {
-	s := startSite(t, cluster.Config{})
-	type tampering = func(copies int, part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error)
-	lose := func(send sending) (*tikvrpc.Response, error) {
-		_, err := send()
-		return nil, errors.Join(errLost, err)
-	}
-	for name, tamper := range map[string]tampering{
-		"lost answers": func(copies int, _ *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
-			if copies == 1 {
-				return lose(send)
-			}
-			return send()
-		},
-		"lost answers and refused copies": func(copies int, part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
-			if copies == 1 {
-				return lose(send)
-			} else if copies == 2 || copies == 3 && len(part.Mutations) == 0 {
-				return refusal("the store is overloaded")
-			}
-			return send()
-		},
-		"late part": func(copies int, part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
-			if copies == 1 && part.PrimaryLock[0] == 'z' {
-				time.Sleep(time.Second)
-			}
-			return send()
-		},
-		"split": func(copies int, part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
-			if copies == 1 && part.PrimaryLock[0] == 'a' {
-				if err := s.admin.Split(t.Context(), []byte("b")); err != nil {
-					t.Error(err)
+	onBothWires(t, func(t *testing.T, s site) {
+		type tampering = func(copies int, part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error)
+		lose := func(send sending) (*tikvrpc.Response, error) {
+			_, err := send()
+			return nil, errors.Join(errLost, err)
+		}
+		for name, tamper := range map[string]tampering{
+			"lost answers": func(copies int, _ *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
+				if copies == 1 {
+					return lose(send)
 				}
-			}
-			return send()
-		},
-		"no session": func(int, *kvrpcpb.PrewriteRequest, sending) (*tikvrpc.Response, error) {
-			return refusal(sequence.Unavailable)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var copies sync.Map
-			db, _ := s.connect(t, kv.Sequenced, func(part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
-				n, _ := copies.LoadOrStore(string(part.PrimaryLock), new(atomic.Int64))
-				return tamper(int(n.(*atomic.Int64).Add(1)), part, send)
+				return send()
+			},
+			"lost answers and refused copies": func(copies int, part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
+				if copies == 1 {
+					return lose(send)
+				} else if copies == 2 || copies == 3 && len(part.Mutations) == 0 {
+					return refusal("the store is overloaded")
+				}
+				return send()
+			},
+			"late part": func(copies int, part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
+				if copies == 1 && part.PrimaryLock[0] == 'z' {
+					time.Sleep(time.Second)
+				}
+				return send()
+			},
+			"split": func(copies int, part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
+				if copies == 1 && part.PrimaryLock[0] == 'a' {
+					if err := s.admin.Split(t.Context(), []byte("b")); err != nil {
+						t.Error(err)
+					}
+				}
+				return send()
+			},
+			"no session": func(int, *kvrpcpb.PrewriteRequest, sending) (*tikvrpc.Response, error) {
+				return refusal(sequence.Unavailable)
+			},
+		} {
+			t.Run(name, func(t *testing.T) {
+				var copies sync.Map
+				db, _ := s.connect(t, kv.Sequenced, func(part *kvrpcpb.PrewriteRequest, send sending) (*tikvrpc.Response, error) {
+					n, _ := copies.LoadOrStore(string(part.PrimaryLock), new(atomic.Int64))
+					return tamper(int(n.(*atomic.Int64).Add(1)), part, send)
+				})
+				db.SetSetbackTime(time.Second)
+				_, err := increment(t.Context(), db, "a"+name, "b"+name, "z"+name)
+				succeed(t, err)
+				expectValues(t, db, map[string]string{"a" + name: "1", "b" + name: "1", "z" + name: "1"})
 			})
-			db.SetSetbackTime(time.Second)
-			_, err := increment(t.Context(), db, "a"+name, "b"+name, "z"+name)
-			succeed(t, err)
-			expectValues(t, db, map[string]string{"a" + name: "1", "b" + name: "1", "z" + name: "1"})
-		})
-	}
+		}
+	})
 }
 
 func TestSetbacksLeadToTwoPhasesOnlyIfTheyLastOrTheTransactionIsBulky(t *testing.T) {
-	s := startSite(t, cluster.Config{})
-	succeed(t, s.admin.Split(t.Context(), []byte("b")))
-	bulky := strings.Repeat("v", sequence.MaxBytes*2/3)
-	for name, c := range map[string]struct {
-		value     string
-		lasting   bool
-		reasons   []string
-		twoPhases bool
-	}{
-		"drops":            {"1", false, []string{sequence.Dropped}, false},
-		"no session":       {"1", false, []string{sequence.Unavailable}, false},
-		"lasting drops":    {"1", true, []string{sequence.Dropped}, true},
-		"bulky":            {bulky, false, []string{sequence.Dropped}, true},
-		"lasting conflict": {bulky, true, []string{sequence.Dropped, sequence.Contended}, false},
-	} {
-		var parts atomic.Int64
-		db, secondPhases := s.connect(t, kv.Sequenced, func(part *kvrpcpb.PrewriteRequest, _ sending) (*tikvrpc.Response, error) {
-			reply := &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: c.reasons[0]}}}
-			if parts.Add(1) > 14 {
-				reply = &kvrpcpb.PrewriteResponse{OnePcCommitTs: part.StartVersion + 1}
-			} else if len(c.reasons) > 1 && part.PrimaryLock[0] == 'a' {
-				reply.Errors = append(reply.Errors, &kvrpcpb.KeyError{Retryable: c.reasons[1]})
+	onBothWires(t, func(t *testing.T, s site) {
+		succeed(t, s.admin.Split(t.Context(), []byte("b")))
+		bulky := strings.Repeat("v", sequence.MaxBytes*2/3)
+		for name, c := range map[string]struct {
+			value     string
+			lasting   bool
+			reasons   []string
+			twoPhases bool
+		}{
+			"drops":            {"1", false, []string{sequence.Dropped}, false},
+			"no session":       {"1", false, []string{sequence.Unavailable}, false},
+			"lasting drops":    {"1", true, []string{sequence.Dropped}, true},
+			"bulky":            {bulky, false, []string{sequence.Dropped}, true},
+			"lasting conflict": {bulky, true, []string{sequence.Dropped, sequence.Contended}, false},
+		} {
+			var parts atomic.Int64
+			db, secondPhases := s.connect(t, kv.Sequenced, func(part *kvrpcpb.PrewriteRequest, _ sending) (*tikvrpc.Response, error) {
+				reply := &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: c.reasons[0]}}}
+				if parts.Add(1) > 14 {
+					reply = &kvrpcpb.PrewriteResponse{OnePcCommitTs: part.StartVersion + 1}
+				} else if len(c.reasons) > 1 && part.PrimaryLock[0] == 'a' {
+					reply.Errors = append(reply.Errors, &kvrpcpb.KeyError{Retryable: c.reasons[1]})
+				}
+				return &tikvrpc.Response{Resp: reply}, nil
+			})
+			if db.SetSetbackTime(time.Hour); c.lasting {
+				db.SetSetbackTime(0)
 			}
-			return &tikvrpc.Response{Resp: reply}, nil
-		})
-		if db.SetSetbackTime(time.Hour); c.lasting {
-			db.SetSetbackTime(0)
+			_, err := db.Write(t.Context(), puts(c.value, "a", "z")...)
+			if succeed(t, err); c.twoPhases != (secondPhases.Load() > 0) {
+				t.Errorf("%s: %d parts were followed by %d two-phase commit requests", name, parts.Load(), secondPhases.Load())
+			}
 		}
-		_, err := db.Write(t.Context(), puts(c.value, "a", "z")...)
-		if succeed(t, err); c.twoPhases != (secondPhases.Load() > 0) {
-			t.Errorf("%s: %d parts were followed by %d two-phase commit requests", name, parts.Load(), secondPhases.Load())
-		}
-	}
+	})
 }
 
 func TestATransactionThatFitsInItsPartsCommitsInOneCall(t *testing.T) {
@@ -275,39 +279,40 @@ func TestATransactionThatFitsInItsPartsCommitsInOneCall(t *testing.T) {
 }
 
 func TestAnUnknownOutcomeCanBeResolvedLater(t *testing.T) {
-	s := startSite(t, cluster.Config{})
-	for _, how := range []kv.Protocol{kv.Sequenced, kv.TwoPhase} {
-		for _, arrives := range []bool{true, false} {
-			db, _ := s.connect(t, how, nil)
-			db.SendPartsThroughTiKV()
-			_, err := db.Write(t.Context(), puts("", "key")...)
-			succeed(t, err)
-			ctx, giveUp := context.WithCancel(t.Context())
-			db.TiKV().SetTiKVClient(wire{db.TiKV().GetTiKVClient(), func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
-				if decisive := req.Type == tikvrpc.CmdCommit || how == kv.Sequenced; !decisive || ctx.Err() != nil {
-					return send()
-				}
-				if arrives {
-					_, _ = send()
-				}
+	onBothWires(t, func(t *testing.T, s site) {
+		for _, how := range []kv.Protocol{kv.Sequenced, kv.TwoPhase} {
+			for _, arrives := range []bool{true, false} {
+				db, _ := s.connect(t, how, nil)
+				tamper := s.intercept(t, db)
+				_, err := db.Write(t.Context(), puts("", "key")...)
+				succeed(t, err)
+				ctx, giveUp := context.WithCancel(t.Context())
+				tamper(func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
+					if decisive := req.Type == tikvrpc.CmdCommit || how == kv.Sequenced; !decisive || ctx.Err() != nil {
+						return send()
+					}
+					if arrives {
+						_, _ = send()
+					}
+					giveUp()
+					return nil, errLost
+				})
+				key := fmt.Append(nil, "key", how, arrives)
+				_, err = db.Write(ctx, kv.Write{Key: key, Value: key})
 				giveUp()
-				return nil, errLost
-			}})
-			key := fmt.Append(nil, "key", how, arrives)
-			_, err = db.Write(ctx, kv.Write{Key: key, Value: key})
-			giveUp()
-			unknown, ok := errors.AsType[*kv.UnknownError](err)
-			if !ok || !tikverr.IsErrorUndetermined(err) {
-				t.Fatalf("%s: the commit gave %v", key, err)
-			}
-			ts, err := unknown.Resolve(t.Context())
-			succeed(t, err)
-			values, err := db.BatchGet(t.Context(), key)
-			if succeed(t, err); (ts != 0) != bytes.Equal(values[string(key)], key) || ts != 0 && !arrives {
-				t.Errorf("%s: it was resolved to %d, and the key has %q", key, ts, values)
+				unknown, ok := errors.AsType[*kv.UnknownError](err)
+				if !ok || !tikverr.IsErrorUndetermined(err) {
+					t.Fatalf("%s: the commit gave %v", key, err)
+				}
+				ts, err := unknown.Resolve(t.Context())
+				succeed(t, err)
+				values, err := db.BatchGet(t.Context(), key)
+				if succeed(t, err); (ts != 0) != bytes.Equal(values[string(key)], key) || ts != 0 && !arrives {
+					t.Errorf("%s: it was resolved to %d, and the key has %q", key, ts, values)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestARestartOfTheClusterCountsAsAConflict(t *testing.T) {

@@ -1,10 +1,13 @@
 package kv
 
 import (
+	"context"
 	"time"
 
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv"
+
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 // ShutGate makes each Begin of TiKV's client wait, until reopen.
@@ -16,8 +19,19 @@ func ShutGate(db *txnkv.Client) (reopen func()) {
 	return g.pace
 }
 
-// SendPartsThroughTiKV treats all stores as if they lacked the commit call, so that a test can tamper with parts and reads.
-func (db *DB) SendPartsThroughTiKV() { db.parts.OnlyFallBack() }
+// Detour has the commit call reach each store at another address.
+func (db *DB) Detour(to func(address string) string) { db.parts.Detour(to) }
+
+// FillWindows takes all the places that are free. They lapse after a second or more.
+func (db *DB) FillWindows() {
+	for _, w := range []*window.Window{db.commits, db.reads} {
+		for err := error(nil); err == nil; {
+			ctx, cancel := context.WithTimeout(context.Background(), 20*time.Millisecond)
+			_, err = w.Enter(ctx)
+			cancel()
+		}
+	}
+}
 
 // SetSetbackTime says for how long attempts may be dropped before the transaction turns to two phases.
 func (db *DB) SetSetbackTime(d time.Duration) { db.setbackTime = d }

@@ -191,34 +191,35 @@ func TestARepeatDoesNotCommitItsKeyAgain(t *testing.T) {
 }
 
 func TestOnceForConfirmsNoOtherRequestAsTheHorizonPassesTheFirst(t *testing.T) {
-	s := startSite(t, cluster.Config{})
-	db, _ := s.connect(t, kv.Sequenced, nil)
-	ctx, key := t.Context(), []byte("id")
-	_, err := db.Update(ctx, func(txn *kv.Txn) error {
-		_, err := txn.OnceFor(ctx, key, []byte("pay 1"))
-		return err
-	})
-	succeed(t, err)
-	forget := sync.OnceFunc(func() {
-		s.forceHorizon(t)
-		for first := kv.Timestamp(1); first != 0; time.Sleep(20 * time.Millisecond) {
-			txn, err := db.Begin(ctx)
-			succeed(t, err)
-			first, err = txn.Once(ctx, key)
-			succeed(t, err)
+	onBothWires(t, func(t *testing.T, s site) {
+		db, _ := s.connect(t, kv.Sequenced, nil)
+		ctx, key := t.Context(), []byte("id")
+		_, err := db.Update(ctx, func(txn *kv.Txn) error {
+			_, err := txn.OnceFor(ctx, key, []byte("pay 1"))
+			return err
+		})
+		succeed(t, err)
+		forget := sync.OnceFunc(func() {
+			s.forceHorizon(t)
+			for first := kv.Timestamp(1); first != 0; time.Sleep(20 * time.Millisecond) {
+				txn, err := db.Begin(ctx)
+				succeed(t, err)
+				first, err = txn.Once(ctx, key)
+				succeed(t, err)
+			}
+		})
+		later, _ := s.connect(t, kv.Sequenced, nil)
+		tamper := s.intercept(t, later)
+		tamper(func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
+			if req.Type == tikvrpc.CmdPrewrite && len(req.Prewrite().PrimaryLock) > len(key) {
+				forget()
+			}
+			return send()
+		})
+		txn, err := later.Begin(ctx)
+		succeed(t, err)
+		if ts, err := txn.OnceFor(ctx, key, []byte("pay 2")); err == nil || !strings.Contains(err.Error(), "the horizon has just passed") {
+			t.Errorf("another request was told %d, %v", ts, err)
 		}
 	})
-	later, _ := s.connect(t, kv.Sequenced, nil)
-	later.SendPartsThroughTiKV()
-	later.TiKV().SetTiKVClient(wire{later.TiKV().GetTiKVClient(), func(req *tikvrpc.Request, send sending) (*tikvrpc.Response, error) {
-		if req.Type == tikvrpc.CmdPrewrite && len(req.Prewrite().PrimaryLock) > len(key) {
-			forget()
-		}
-		return send()
-	}})
-	txn, err := later.Begin(ctx)
-	succeed(t, err)
-	if ts, err := txn.OnceFor(ctx, key, []byte("pay 2")); err == nil || !strings.Contains(err.Error(), "the horizon has just passed") {
-		t.Errorf("another request was told %d, %v", ts, err)
-	}
 }

@@ -86,13 +86,16 @@ func (c oneCall) commit(ctx context.Context) (Timestamp, error) {
 
 // attempt sends the parts once all their ranges have leaders.
 func (c oneCall) attempt(ctx context.Context) (v committer.Verdict, err error) {
-	given := c.Start
+	given, take := c.Start, c.db.starts.admitted
+	if c.place.Bypasses() {
+		take = c.db.starts.any
+	}
 	for {
 		if c.Start = given; given == 0 && c.spare {
 			c.Start = c.db.starts.spare()
 		}
 		if c.Start == 0 || c.Start.Shed() {
-			if c.Start, err = c.db.starts.admitted(ctx, 1); err != nil {
+			if c.Start, err = take(ctx, 1); err != nil {
 				return v, err
 			}
 			if c.hasRead && len(c.Blind) == len(c.Mutations) {

@@ -34,6 +34,7 @@ type site struct {
 	*cluster.Cluster
 	db    *txnkv.Client
 	admin *client.Admin
+	older bool // A DB that is intercepted finds no commit call.
 }
 
 func startSite(t *testing.T, cfg cluster.Config) site {

@@ -58,11 +58,13 @@ type Txn struct {
 // Begin starts a transaction. In an overload it waits, and may fail with ErrOverloaded. DB.Update also commits it, and retries conflicts.
 func (db *DB) Begin(ctx context.Context) (*Txn, error) {
 	// Nothing says when a transaction is abandoned, so it has a place only for this step, and another for its commit.
-	place, err := db.commits.Enter(ctx)
-	if err != nil {
-		return nil, err
+	if window.PlaceOf(ctx) == nil {
+		place, err := db.commits.Enter(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer place.Leave(window.Unmeasured)
 	}
-	defer place.Leave(window.Unmeasured)
 	t := &Txn{db: db}
 	if err := t.begin(db.starts.any(ctx, 2)); err != nil { // It may only read, and so does not wait if it is shed.
 		return nil, err

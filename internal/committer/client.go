@@ -56,20 +56,20 @@ type Client struct {
 	dueMu      sync.Mutex
 	due, spent []func()
 
-	mu           sync.Mutex
-	now          time.Time // When the mutex was taken.
-	routes       routeTable
-	scanRanges   int       // How many the next look-up asks for.
-	scanAgainAt  time.Time // Until then they ask for one.
-	links        map[uint64]*link
-	unsent       []*link // Those with queued calls.
-	lingering    *time.Timer
-	lingers      bool
-	sweeping     bool
-	onlyFallback bool
-	stats        Stats
-	frames       []byte
-	written      []*conn // Those that the step has given something to send.
+	mu          sync.Mutex
+	now         time.Time // When the mutex was taken.
+	routes      routeTable
+	scanRanges  int       // How many the next look-up asks for.
+	scanAgainAt time.Time // Until then they ask for one.
+	links       map[uint64]*link
+	unsent      []*link // Those with queued calls.
+	lingering   *time.Timer
+	lingers     bool
+	sweeping    bool
+	detour      func(address string) string
+	stats       Stats
+	frames      []byte
+	written     []*conn // Those that the step has given something to send.
 }
 
 // Stats are what a client has counted.
@@ -84,6 +84,7 @@ type Stats struct {
 func New(cfg Config) *Client {
 	c := &Client{
 		cfg: cfg, routes: newRouteTable(), links: map[uint64]*link{}, scanRanges: firstScanRanges,
+		detour:      func(address string) string { return address },
 		lookUpTurns: make(chan struct{}, maxLookUps), futile: rate.NewLimiter(futilePerSecond, futilePerSecond),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -104,8 +105,8 @@ func (c *Client) Stats() (s Stats) {
 	return s
 }
 
-// OnlyFallBack treats all stores as if they lacked the commit call. It is for tests, and must come before any attempt.
-func (c *Client) OnlyFallBack() { c.await(func() { c.onlyFallback = true }) }
+// Detour has the commit call reach each store at another address. It is for tests, and must come before any attempt.
+func (c *Client) Detour(to func(address string) string) { c.await(func() { c.detour = to }) }
 
 // do has f run as a step, and then sends what is due. One goroutine runs all the steps that come while it waits for the mutex.
 // If each waited for itself, the mutex would pass from one sleeping goroutine to the next, and a busy process would spend its time on that.

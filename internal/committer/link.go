@@ -67,8 +67,8 @@ func (c *Client) linkTo(store uint64) *link {
 func (l *link) usable() bool {
 	if c := l.client; l.conn == nil && !l.dialling && !c.now.Before(l.dialAt) {
 		l.dialling = true
-		onlyFallback := c.onlyFallback
-		c.spawn(func() { c.converse(l, onlyFallback) })
+		detour := c.detour
+		c.spawn(func() { c.converse(l, detour) })
 	}
 	return !l.silent
 }
@@ -189,15 +189,13 @@ func (c *Client) received(l *link, id uint64, reply Reply) {
 }
 
 // converse connects to l's store, and reads its replies until the connection ends.
-func (c *Client) converse(l *link, onlyFallback bool) {
+func (c *Client) converse(l *link, detour func(string) string) {
 	began := time.Now()
 	var connected *conn
 	store, err := c.cfg.Control.Store(c.ctx, l.store)
-	if err == nil && onlyFallback {
-		err = errNoCall
-	} else if err == nil {
+	if err == nil {
 		began = time.Now()
-		connected, err = c.dial(store.GetAddress())
+		connected, err = c.dial(detour(store.GetAddress()))
 	}
 	took := time.Since(began)
 	switch {

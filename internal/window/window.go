@@ -80,7 +80,12 @@ func (w *Window) Continue(ctx context.Context) (*Place, error) {
 }
 
 // Return takes a place again that was left. It goes ahead as Continue does.
-func (p *Place) Return(ctx context.Context) error { return p.take(ctx, &p.window.lines[0]) }
+func (p *Place) Return(ctx context.Context) error {
+	if p.Bypasses() {
+		return nil
+	}
+	return p.take(ctx, &p.window.lines[0])
+}
 
 func (p *Place) take(ctx context.Context, line *list.List) error {
 	if err := ctx.Err(); err != nil {
@@ -284,6 +289,12 @@ type placeKey struct{}
 func (p *Place) Within(ctx context.Context) context.Context {
 	return context.WithValue(ctx, placeKey{}, p)
 }
+
+// Bypassed returns a context for a call that is not to be held back at all. It lets the lab load a cluster as a writer without a window would.
+func Bypassed(ctx context.Context) context.Context { return new(Place).Within(ctx) }
+
+// Bypasses reports whether the place is that of [Bypassed].
+func (p *Place) Bypasses() bool { return p.window == nil }
 
 // PlaceOf returns the place that [Place.Within] has put into ctx, or nil.
 func PlaceOf(ctx context.Context) *Place {

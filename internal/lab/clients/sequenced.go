@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 // inOneCall reports whether the next transaction is to be sequenced. Every second one is, so that both protocols meet on all keys.
@@ -15,6 +16,7 @@ func (w *Workload) inOneCall() bool {
 
 // commitInOneCall is commit through kv.Txn.
 func (w *Workload) commitInOneCall(ctx context.Context, kind string, plan func(start history.TS) ([]mutation, error)) error {
+	ctx = window.Bypassed(ctx) // The faults are to meet all of the load, and not what a careful writer lets through.
 	call := w.Now()
 	txn, err := w.own.Begin(ctx)
 	if err != nil {
@@ -47,7 +49,7 @@ func (w *Workload) writeBlindly(ctx context.Context, kind string, mutations []mu
 		writes = append(writes, kv.Write{Key: []byte(m.key), Value: m.value, Delete: m.value == nil})
 	}
 	record := history.Txn{Interval: w.Since(call), Kind: kind, StartTS: before, Blind: true}
-	_ = w.recordCall(record, mutations, func() (kv.Timestamp, error) { return w.own.Write(ctx, writes...) }) // It is in the history.
+	_ = w.recordCall(record, mutations, func() (kv.Timestamp, error) { return w.own.Write(window.Bypassed(ctx), writes...) }) // It is in the history.
 }
 
 // recordCall commits, and records the outcome. It goes on asking about one that is unknown.

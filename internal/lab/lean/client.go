@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/committer"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/window"
 )
 
 const (
@@ -145,6 +146,9 @@ func (c *Client) run(life context.Context, j job) (r Result, known bool) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(life, end)
 		defer cancel()
+	}
+	if j.BusyPause > 0 {
+		ctx = window.Bypassed(ctx)
 	}
 	for ; ; r.Retries++ {
 		err := c.try(ctx, life, j.Txn, &r)

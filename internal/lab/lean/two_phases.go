@@ -84,13 +84,13 @@ func TryStock(ctx context.Context, db *txnkv.Client, t *Txn) (a Attempt, _ error
 	}
 	p := &play{Txn: t, db: db, start: start, began: time.Now()}
 	p.primary = slices.MinFunc(t.Writes, func(a, b Write) int { return bytes.Compare(a.Key, b.Key) }).Key
-	if t.Hold+t.RoundTrip+t.TTL > 0 || t.Intent == AbandonSecondaries {
+	if t.Hold+t.RoundTrip+t.TTL > 0 {
 		stage := interceptor.NewRPCInterceptor("play", p.intercept)
 		txn.SetRPCInterceptor(stage)
 		ctx = interceptor.WithRPCInterceptor(ctx, stage)
 	}
-	if t.Intent == RollBack || t.Intent == AbandonLocks {
-		return a, p.prewriteOnly(ctx, txn)
+	if t.Intent != Commit {
+		return p.stopEarly(ctx, txn)
 	}
 	locked := sync.OnceFunc(func() { p.locked(ctx) })
 	txn.SetCommitTSUpperBoundCheck(func(uint64) bool { locked(); return true }) // The one hook between the two phases.
@@ -131,14 +131,8 @@ func (p *play) locked(ctx context.Context) {
 
 func (p *play) intercept(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
 	return func(store string, req *tikvrpc.Request) (*tikvrpc.Response, error) {
-		switch {
-		case req.Type == tikvrpc.CmdPrewrite:
+		if req.Type == tikvrpc.CmdPrewrite {
 			req.Prewrite().LockTtl = p.ttlMillis()
-		case req.Type != tikvrpc.CmdCommit || p.Intent != AbandonSecondaries:
-		case bytes.Equal(req.Commit().Keys[0], p.primary):
-			req.Commit().Keys = req.Commit().Keys[:1]
-		default:
-			return &tikvrpc.Response{Resp: &kvrpcpb.CommitResponse{}}, nil
 		}
 		time.Sleep(p.RoundTrip)
 		resp, err := next(store, req)
@@ -152,20 +146,32 @@ func (p *play) intercept(next interceptor.RPCInterceptorFunc) interceptor.RPCInt
 	}
 }
 
-func (p *play) prewriteOnly(ctx context.Context, txn *transaction.KVTxn) error {
+// stopEarly takes the steps one by one. Commit would end the secondaries in the background, where no interceptor sees them.
+func (p *play) stopEarly(ctx context.Context, txn *transaction.KVTxn) (a Attempt, _ error) {
 	committer, err := transaction.TxnProbe{KVTxn: txn}.NewCommitter(0)
 	if err != nil {
-		return err
+		return a, err
 	}
 	err = committer.PrewriteAllMutations(ctx)
 	committer.CloseTTLManager()
+	var commit uint64
 	if err == nil {
-		p.locked(ctx)
+		if p.locked(ctx); p.Intent == AbandonSecondaries {
+			commit, err = p.db.GetTimestamp(ctx)
+		}
 	}
 	if err != nil || p.Intent == RollBack {
 		committer.CleanupWithoutWait(ctx)
+	} else if p.Intent == AbandonSecondaries {
+		committer.SetCommitTS(commit)
+		if err = committer.CommitMutations(ctx); err == nil { // That is the primary's alone.
+			a.CommitTS = timestamp.TS(committer.GetCommitTS())
+		} else {
+			a.Unknown, a.start, a.primary = true, p.start, p.primary
+		}
 	}
-	return err
+	a.Pushed = int(p.pushed.Load())
+	return a, err
 }
 
 // Settle finds out what became of a commit whose answer was lost. It returns 0 if the transaction was rolled back, or ctx has ended.
