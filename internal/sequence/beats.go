@@ -9,11 +9,15 @@ const maxSelfFenced = 32
 
 func (q *Sequencer[S]) followsBeats() bool { return len(q.sessions) > maxSelfFenced && q.beat != 0 }
 
-// SetBeat takes the fence that all stores have been given last. Call Step afterwards.
+// SetBeat takes the timestamp for a fence that all stores are about to be given. Call Step afterwards, and give them Beat.
 func (q *Sequencer[S]) SetBeat(beat timestamp.TS) {
 	q.newBeat = q.newBeat || beat > q.beat && q.followsBeats()
-	q.beat = beat
+	q.beat = max(q.beat, beat)
 }
+
+// Beat returns the latest beat, which the step after SetBeat has raised above its own stamps.
+// Those would otherwise wait for the whole time until the next one. See journal/a-beat-above-its-batch.md.
+func (q *Sequencer[S]) Beat() timestamp.TS { return q.beat }
 
 // Unfenced returns how many stamps there have been since its last call which only a beat can pass. Call it after Step.
 func (q *Sequencer[S]) Unfenced() (stamps int) {

@@ -11,6 +11,8 @@ import (
 func (w *world) beat() timestamp.TS {
 	fence, _ := w.Take(1)
 	w.q.SetBeat(fence)
+	w.step()
+	fence = w.q.Beat()
 	for _, s := range w.stores {
 		s.hear(fence)
 	}
@@ -54,12 +56,28 @@ func TestANewBeatDoesNotWaitForTheNextBatchOfAnswers(t *testing.T) {
 	w.run(time.Millisecond)
 	whole := part(2, 0, 1)
 	w.vote(1, whole)
-	w.q.SetBeat(w.q.beat) // The oracle repeats the latest beat before every step.
+	w.q.SetBeat(w.q.beat) // One that is not new starts no batch.
 	w.run(2 * time.Millisecond)
 	w.expect(1, whole, "unanswered")
 	fence := w.beat()
 	if w.run(time.Millisecond); w.stores[0].promised != fence {
 		t.Errorf("a store with a vote under way may resolve to %d, and not to the beat %d", w.stores[0].promised, fence)
+	}
+}
+
+func TestABeatPassesTheStampsOfItsOwnBatch(t *testing.T) {
+	w := newWorld(t, 400)
+	w.beat()
+	w.vote(0, part(1, 0, 1))
+	w.run(time.Millisecond)
+	whole := part(2, 0, 1)
+	w.vote(1, whole)
+	w.run(2 * time.Millisecond)
+	w.expect(1, whole, "unanswered")
+	fence := w.beat()
+	w.run(time.Millisecond)
+	if w.expect(1, whole, "stamped"); w.stores[1].promised != fence || w.stores[1].answers[whole] >= fence {
+		t.Errorf("the stamp is %d, and its store may resolve to %d of the beat %d", w.stores[1].answers[whole], w.stores[1].promised, fence)
 	}
 }
 

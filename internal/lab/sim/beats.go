@@ -55,6 +55,12 @@ func (b *beats) plan() {
 		}
 		pace, next := b.schedule.Beat(b.w.now)
 		b.fence = b.w.control.timestamp()
+		if o := b.w.office; b.w.idleStores > 0 && !b.w.control.down {
+			o.sequencer.SetBeat(b.fence)
+			if o.step(); !b.w.oneIn(16) { // Otherwise the sequencer was late.
+				b.fence = o.sequencer.Beat()
+			}
+		}
 		for _, p := range b.waiting {
 			if p.fencing = p.hearsOracle(); p.fencing {
 				p.sendFence(b.fence, pace, next)
@@ -62,10 +68,6 @@ func (b *beats) plan() {
 		}
 		b.waiting = nil
 		b.plan()
-		if o := b.w.office; b.w.idleStores > 0 && !b.w.control.down {
-			o.sequencer.SetBeat(b.fence)
-			o.step()
-		}
 	})
 }
 
