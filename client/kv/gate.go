@@ -36,12 +36,18 @@ type gate struct {
 
 	mu              sync.Mutex
 	underWay, limit int
-	waiting         list.List // Of channels, which are sent their calls' tickets.
+	waiting         list.List // Of waiters, the oldest first.
 	pacing          bool
 	last            ticket
 	// recent has the latest tickets that are still under way, each at its number modulo the length. overtaken counts the others.
 	recent    []ticket
 	overtaken int
+}
+
+// A waiter is sent its call's ticket. By late, half of its time has gone.
+type waiter struct {
+	admitted chan ticket
+	late     time.Time
 }
 
 // A ticket is a call's number, in the order in which they were let in.
@@ -71,7 +77,11 @@ func (g *gate) enter(ctx context.Context) (ticket, error) {
 		return g.admit(), nil
 	}
 	admitted := make(chan ticket, 1)
-	place := g.waiting.PushBack(admitted)
+	patience := oraclePatience
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = time.Until(deadline)
+	}
+	place := g.waiting.PushBack(waiter{admitted, time.Now().Add(patience / 2)})
 	if !g.pacing {
 		g.pacing = true
 		go g.pace()
@@ -120,7 +130,11 @@ func (g *gate) leave(t ticket) {
 // setLimit needs the lock.
 func (g *gate) setLimit(limit int) {
 	for g.limit = limit; g.underWay < limit && g.waiting.Len() > 0; {
-		g.waiting.Remove(g.waiting.Front()).(chan ticket) <- g.admit()
+		next := g.waiting.Front()
+		if time.Now().After(next.Value.(waiter).late) { // If all waited that long, each would begin just as its deadline passes.
+			next = g.waiting.Back()
+		}
+		g.waiting.Remove(next).(waiter).admitted <- g.admit()
 	}
 }
 

@@ -8,14 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 func TestABusyProcessFinishesSomeCallsThoughItsQueueOutlastsTheirDeadlines(t *testing.T) {
-	if knownbug.Expected(t, "A Go process that keeps more transactions of `kv.Open`'s client open than it can finish by their deadlines commits almost none", "calls ended in time") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		// The process can finish 160 calls a second, and is offered 500.
 		const places, takes, every, deadline, settling = 16, 100 * time.Millisecond, 2 * time.Millisecond, time.Second, 5 * time.Second
