@@ -21,6 +21,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [hot-keys](hot-keys.md): latches, waiting for locks, and pacing the losers.
 - [admission](admission.md): a bound on each turn, and four designs for what an overloaded store refuses.
 - [the-writers-window](the-writers-window.md): calls beyond what ends in good time wait unsent in the writer.
+- [room-for-parts](room-for-parts.md): why starved stores closed their own window, and the oracle shed for stalls.
+- [a-beat-above-its-batch](a-beat-above-its-batch.md): less lag in a large cluster, with no more messages.
 - [the-plain-commit-call](the-plain-commit-call.md): one call without gRPC for all our writers, and what it saves.
 - [shedding](shedding.md): the oracle marks what an overloaded cluster refuses, and a collapse that was our generator's.
 - [failover](failover.md): where a lost rack's second went, and why its return was worse.
@@ -53,6 +55,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 - [oracle](oracle.md): timestamps that a quorum confirms, with no lease.
 - [the-oracles-tally](the-oracles-tally.md): how many commits the oracle can stamp, and why cache misses set that.
+- [few-copysets](few-copysets.md): four copysets for a store, and what that costs a repair.
 - [placement](placement.md): copysets, and scattering 150,000 ranges.
 - [zones](zones.md): when zones count, when one is down, how far repair may fill a disk, and a planner that holds no lock.
 - [load-moves-replicas](load-moves-replicas.md): two heats for each store, and a rule that comes to rest.

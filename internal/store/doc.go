@@ -92,8 +92,8 @@
 // # Overload
 //
 //   - Ending transactions comes before beginning them. Each turn has a budget of work. New transactions wait while more
-//     entries are in flight than can commit in 150 ms, or in 300 for sequenced commits. A request counts as ending a
-//     transaction only if it names one of its locks.
+//     entries are in flight than can commit in 150 ms, or in 300 for sequenced commits, whose small parts take an eighth of
+//     the room. A request counts as ending a transaction only if it names one of its locks. See journal/room-for-parts.md.
 //   - Writers hold back what would only stand in a queue. Each keeps a window of open transactions, and sends nothing that
 //     is shed. See journal/the-writers-window.md.
 //   - The oracle decides what to shed. Stores tell it how long that wait is, and whether most writers are at their limit of

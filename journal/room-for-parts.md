@@ -1,0 +1,34 @@
+# Room for parts
+
+## The problem
+
+Twelve stores on 32 cores carried 47,700 commits a second with cores to spare, and 62,000 to 70,000 with admission's window four times as wide. Forty-eight stores that were offered 50,000 carried 11,000. Under injected stalls the oracle shed all but 1,000 a second.
+
+We found two causes by reading, and then showed each in a model.
+
+1. **A starved store closed its own window.** No more entries may be in flight than settle in one round, and [a store whose ticks are late](bugs/a-starved-store-kept-its-rounds-long.md) aimed at 40 ms, or 80 for sequenced commits.
+   If a round takes longer for any other reason, a smaller window settles fewer entries, and so shrinks again, down to 32. With rounds of 200 ms that is 160 parts a second, where Harborline needs 1,250. The queue in front then had the oracle shed.
+   That rule was made for two-phase commits, whose checkpoint waits for five rounds in a row. A sequenced commit's waits for one.
+2. **The oracle shed for late echoes.** A store added to its delay whatever its peers' echoes took beyond their best. Stalls and slow machines cause that at any load, so the limiter cut and cut, and nothing improved.
+
+## What was chosen
+
+- **A part takes an eighth of an entry's room,** and another eighth for each 512 bytes. So 3,072 small parts may be in flight, and never fewer than 256. One of 4 KiB counts as before, which keeps a narrow link's rounds short.
+- **Parts may have rounds of 300 ms, however late the ticks are.** Two-phase commits have exactly the window that they had. Both share one queue, and a mix gets a round in between.
+- **Echoes no longer count towards shedding.** That signal is older than the window that follows the rounds. If load makes the rounds long, the window fills, and the queue shows it. Echoes still slow snapshots and hasten pushes.
+- **A turn's budget of work is unchanged.**
+
+## What it gave
+
+PEAK
+
+## Not chosen
+
+- **A window four times as wide for everything.** [In the simulation](limiting-to-what-is-carried.md) two-phase locks then lived longer, and a stall did not calm. It also leaves the first cause in place.
+- **A window of their own for parts.** They wait in one queue with prewrites, so either kind would block the other at its head.
+- **A limiter that notices when its cuts do not help.** That is one more rule in a controller that has too many, to make up for a signal that we can do without.
+
+## A seed that failed on the way
+
+Any change of timing gives each seed of the simulation another history. One of 200 then had a calm checkpoint 317 ms old, where 300 are allowed. Five commits had queued for one key, their median raised the age for pushes from 60 to 520 ms, and a dead client's lock held for that long.
+Fewer than 16 commits can now only double that age in each period.
