@@ -250,9 +250,9 @@ or an assertion in the product or in a simulated client.
 | `shed-rollback-written` | Its rollback does not reach the store's loop | not in 100 | `TestAShedPrewriteIsToldLateToBeginAgainAndItsRollbackIsAnsweredAtOnce` | not run |
 | `shed-is-busy` | Its client is told to begin again, since no later try of that prewrite could succeed | not in 100 | `TestAShedPrewriteIsToldLateToBeginAgainAndItsRollbackIsAnsweredAtOnce` | not simulated |
 | `delay-ignores-queue` | A store's delay includes the wait for admission | not in 100 | `TestAnOverloadEndsWithItsCause` | not run |
-| `delay-counts-echoes` | But not its peers' late echoes, which stalls make at any load | not run | `TestAStoresEchoDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
-| `distance-is-delay` | A round trip that is always long is no delay | not in 100 | `TestAStoresEchoDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
-| `one-peer-is-delay` | Nor is one late peer | not in 100 | `TestAStoresEchoDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
+| `delay-ignores-echoes` | And what its peers' echoes take beyond their best | not in 100 | `TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
+| `distance-is-delay` | A round trip that is always long is no delay | not in 100 | `TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
+| `one-peer-is-delay` | Nor is one late peer | not in 100 | `TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest` | not run |
 
 ## Discards
 

@@ -15,7 +15,7 @@ We found two causes by reading, and then showed each in a model.
 
 - **A part takes an eighth of an entry's room,** and another eighth for each 512 bytes. So 3,072 small parts may be in flight, and never fewer than 256. One of 4 KiB counts as before, which keeps a narrow link's rounds short.
 - **Parts may have rounds of 300 ms, however late the ticks are.** Two-phase commits have exactly the window that they had. Both share one queue, and a mix gets a round in between.
-- **Echoes no longer count towards shedding.** That signal is older than the window that follows the rounds. If load makes the rounds long, the window fills, and the queue shows it. Echoes still slow snapshots and hasten pushes.
+- **Late echoes do not count towards shedding while nine entries in ten are for parts.** The writers of parts have windows, which see such delays. And if load makes the rounds long, the store's window fills, and the queue shows it. Echoes still slow snapshots and hasten pushes.
 - **A turn's budget of work is unchanged.**
 
 ## What it gave
@@ -28,7 +28,18 @@ PEAK
 - **A window of their own for parts.** They wait in one queue with prewrites, so either kind would block the other at its head.
 - **A limiter that notices when its cuts do not help.** That is one more rule in a controller that has too many, to make up for a signal that we can do without.
 
-## A seed that failed on the way
+## What we took back
 
-Any change of timing gives each seed of the simulation another history. One of 200 then had a calm checkpoint 317 ms old, where 300 are allowed. Five commits had queued for one key, their median raised the age for pushes from 60 to 520 ms, and a dead client's lock held for that long.
-Fewer than 16 commits can now only double that age in each period.
+We first took the echoes out for every load. The simulation's overloads still committed 91 to 95% of the peak. We also had [a patch](room-for-parts-age.patch) for the age of pushes.
+One seed of 200 in the simulation had left a calm checkpoint 317 ms old, where 300 are allowed. Five commits had queued for one key, their median raised that age from 60 to 520 ms, and a dead client's lock held for so long. The patch lets a few commits only double the age.
+
+With both, `verify --seed 110 --duration 3s --faults reshape,collect` did worse in its siege. The old and the new build ran side by side, on a machine with a load average of 200 to 400.
+
+| The checkpoint's greatest age, without what the machine took | Runs, in seconds | Over the limit |
+|---|---|---|
+| Before | 1.01, 1.48, 1.18, 1.10, 2.35 | None |
+| Both changes | 2.19, 1.57, 4.12, 1.92, 3.03 | Three |
+| With the echoes again | 1.28 | None |
+| Without the patch | 1.67 | None |
+
+That does not tell which was to blame, so two-phase loads keep the echoes, and the patch is left out. **The weakness that the seed showed is still there.**

@@ -23,8 +23,7 @@ import (
 // Submit queues a request. It runs at the end of this turn, if the turn has room for it.
 func (h *Host) Submit(req *Request) { h.scheduler.submit(req) }
 
-// Delay returns how long a new transaction's work waits here just now, beyond what is unavoidable. The oracle sheds by this.
-// Late echoes are no part of it, since stalls make those at any load. If load makes them, the window fills and a queue shows it.
+// Delay returns how long a new transaction's work waits here just now, beyond what is unavoidable.
 func (h *Host) Delay() time.Duration { return h.scheduler.delay() }
 
 // Push answers some store's pushes. They wait in no queue and for no latch. It calls

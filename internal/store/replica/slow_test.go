@@ -260,34 +260,33 @@ func TestALeaderWhoseFramesComeSecondsLateIsReplacedWithoutControl(t *testing.T)
 	}
 }
 
-func TestAStoresEchoDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
-	t.Parallel()
-	const late = 4 * peers.EchoJitter
-	// worstDelay returns the most that store 1 reports while all that some peers send it comes late, but steadily.
-	worstDelay := func(c *rig, d time.Duration, queues map[uint64][][][]byte) (worst time.Duration) {
-		for tick := 0; d > 0; tick, d = tick+1, d-TickInterval {
-			for from := range queues {
-				c.link(from, 1).held = true
-			}
-			c.run(TickInterval)
-			for from := range queues {
-				l := c.link(from, 1)
-				queues[from], l.frames = append(queues[from], l.frames), nil
-				// The queue grows by degrees, so that the peer is never silent for long.
-				if len(queues[from]) > int(late/TickInterval) || tick%2 == 0 {
-					l.frames, queues[from] = queues[from][0], queues[from][1:]
-				}
-				l.held = false
-			}
-			c.turn()
-			worst = max(worst, c.nodes[1].host.Stats().EchoDelay)
-			if delay := c.nodes[1].host.Delay(); delay > 0 {
-				t.Fatalf("a store in which nothing waits tells the oracle of a delay of %s", delay)
-			}
-		}
-		return worst
-	}
+const lateEchoes = 4 * peers.EchoJitter
 
+// worstDelay returns the most that store 1 reports while all that some peers send it comes late, but steadily.
+func worstDelay(c *rig, d time.Duration, queues map[uint64][][][]byte) (worst time.Duration) {
+	for tick := 0; d > 0; tick, d = tick+1, d-TickInterval {
+		for from := range queues {
+			c.link(from, 1).held = true
+		}
+		c.run(TickInterval)
+		for from := range queues {
+			l := c.link(from, 1)
+			queues[from], l.frames = append(queues[from], l.frames), nil
+			// The queue grows by degrees, so that the peer is never silent for long.
+			if len(queues[from]) > int(lateEchoes/TickInterval) || tick%2 == 0 {
+				l.frames, queues[from] = queues[from][0], queues[from][1:]
+			}
+			l.held = false
+		}
+		c.turn()
+		worst = max(worst, c.nodes[1].host.Delay())
+	}
+	return worst
+}
+
+func TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
+	t.Parallel()
+	const late = lateEchoes
 	c := newRig(t, 3)
 	c.run(time.Second)
 	if d := worstDelay(c, 2*time.Second, map[uint64][][][]byte{2: nil}); d > 0 {
@@ -302,5 +301,22 @@ func TestAStoresEchoDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) 
 	worstDelay(c, 3*peers.SilenceMemory, both)
 	if d := worstDelay(c, peers.SilenceMemory, both); d > 0 {
 		t.Errorf("a round trip that has long been the same made a delay of %s", d)
+	}
+}
+
+func TestLateEchoesHaveNothingShedWhileTheLoadIsParts(t *testing.T) {
+	c := newPartsRig(t)
+	if c.left != c.nodes[1] {
+		t.Fatal("the parts go to another store")
+	}
+	for i := range 50 {
+		tx := c.inParts(string(rune('a' + i%10)))
+		call, commit := tx.vote(0), c.now()
+		tx.stamp(c.left, 0, commit)
+		c.expectOutcome(call, commit)
+	}
+	both := map[uint64][][][]byte{2: nil, 3: nil}
+	if d, echo := worstDelay(c.rig, 2*time.Second, both), c.left.host.Stats().EchoDelay; d > 0 || echo < lateEchoes/2 {
+		t.Errorf("echoes that came %s late made a delay of %s", echo, d)
 	}
 }
