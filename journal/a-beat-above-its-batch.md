@@ -12,10 +12,6 @@ The oracle still takes a confirmed timestamp for the beat. It then lets the sequ
 That fence is safe for the reason that a small cluster's own fences are: it is above every stamp so far, and below all timestamps still to come, of any epoch. It is also fresher than the one that was confirmed.
 A sequencer that takes over 20 ms is not waited for, and the beat goes out as it was taken. Clusters of up to 32 stores fence their own batches, and are not affected.
 
-## What it gave
-
-BEAT
-
 ## Not chosen
 
 - **A fence with every batch.** An earlier trial took the median lag from 24 to 11 ms with it. But it doubles the probes, and every store's messages to every capture node, on machines where packets are the limit.

@@ -14,7 +14,15 @@ With eight copysets a store had 16 peers, and a commit took 3.5 frames.
 
 ## What it gains
 
-SHAPE
+This is [the shape of 400 stores](the-plain-commit-call.md#what-it-gave) on 32 cores, with two runs each, in turn. The host took some time from the first.
+The new build also had [the window for parts](room-for-parts.md), which that load does not fill.
+
+| | Eight copysets | Four |
+|---|---|---|
+| The stores' µs for a commit | 788, 672 | 648, 630 |
+| From send to checkpoint, median in ms | 109, 91 | 91, 91 |
+
+So the gain is about 6%, as in an earlier trial, where frames fell from 3.5 to 1.5 for each commit and packets from 10.9 to 8.0.
 
 Half as many sets of stores hold a whole range, so two or three failures at once are half as likely to cost some range its quorum. Such a loss then takes twice as many ranges.
 

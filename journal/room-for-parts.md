@@ -20,7 +20,7 @@ We found two causes by reading, and then showed each in a model.
 
 ## What it gave
 
-PEAK
+In the queue's model, a store with ticks of 50 ms and rounds of 200 now lets in all of 2,000 parts a second.
 
 ## Not chosen
 
