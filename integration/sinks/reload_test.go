@@ -354,3 +354,75 @@ func TestAReloadMendsADatabaseWhileItsChangesFlow(t *testing.T) {
 		})
 	}
 }
+
+func TestRowsThatNewRulesBringInAndThatDoNotFitHoldTheirPeriodOpen(t *testing.T) {
+	t.Parallel()
+	l, url := startLab(t), outside.StartPostgres(t).URL
+	d := reloadedDatabase{newReloadTrial(t, l, "late", 0, "postgres", "--url", url, "--history", "--period", "1s", "--dead-letter"), connect(t, url)}
+	declare := func(where, amount string) {
+		must(t, os.WriteFile(d.file, fmt.Appendf(nil, `tables: {late_invoices: {pattern: "late/invoice/{id}", key: bytes, where: %q, columns: {amount: %q}}}`, where, amount), 0o600))
+	}
+	sync := func(flags ...string) process {
+		return d.sink(append(flags, "--until", l.now(t).Add(time.Second).String())...)
+	}
+	put := func(id string, amount any) {
+		l.commit(t, "late/invoice/"+id, fmt.Sprintf(`{"amount":%v,"draft":%t}`, amount, id != "final"))
+	}
+	billed := func() string {
+		sum, err := d.ask(`SELECT concat(sum(coalesce(amount, 0) - coalesce(before_amount, 0))::int, ' ', (SELECT count(*) FROM @_dead_letters)) FROM @_closed_periods, @_invoices_in_period(period_end)`)
+		must(t, err)
+		return sum
+	}
+	declare("!value.draft", "decimal(2,0)")
+	put("final", 0)
+	sync().exits(0, "")
+	l.awaitNextSecond(t)
+	put("final", 1)
+	put("\xff", 20)
+	sync().exits(0, "")
+
+	declare("value.draft", "decimal(2,0)")
+	d.order(0, "reload", "--tables", d.file)
+	put("wide", 300) // The order has not tried these.
+	put("bad", `"?"`)
+	put("amended", 400)
+	declare("!value.draft", "decimal(2,0)")
+	sync().exits(0, "")
+	declare("value.draft", "decimal(2,0)")
+	put("amended", 50)
+	sync().exits(0, "has been reloaded")
+	if got := billed(); got != "1 3" {
+		t.Fatalf("the bills and the letters come to %s", got)
+	}
+	put("bad", 6)
+	declare("value.draft", "decimal(3,0)")
+	sync("--discard", "late/invoice/bad").exits(0, "")
+	if got := billed(); got != "376 0" {
+		t.Fatalf("with the letters settled, the bills and the letters come to %s", got)
+	}
+}
+
+func TestAReloadMendsASinkThatHasNoTablesFile(t *testing.T) {
+	t.Parallel()
+	l, url := startLab(t), outside.StartPostgres(t).URL
+	d := reloadedDatabase{&reloadTrial{lab: l, t: t, name: "kv"}, connect(t, url)}
+	sync := func() process {
+		return l.catchUp(t, "postgres", "--url", url, "--table", "kv", "--prefix", "a/", "--prefix", "b/")
+	}
+	l.commit(t, "a/1", "1", "a/\xff", "\xff", "a/é", "text", "b/\x00", "2", "b/2", "3", "c/1", "4")
+	sync().exits(0, "")
+	const all = `SELECT string_agg(concat(key, value, value_bytes), ' ' ORDER BY key) FROM @`
+	sound, err := d.ask(all)
+	must(t, err)
+	d.exec(`SET rangefeed.writing = on; UPDATE @ SET value = '0'; INSERT INTO @ (key, ts, committed_at) VALUES ('\x612ffe', 1, now()), ('b/3', 1, now())`)
+	l.run(t, 0, "reload", "kv", "kv", "--prefix", "a/")
+	sync().exits(1, "are not those that the sink wrote") // The damage under b/ must not pass for sound.
+	for _, prefix := range []string{"c/", "b", ""} {
+		l.run(t, 0, "reload", "kv", "kv", "--prefix", prefix)
+	}
+	sync().exits(0, "")
+	sync().exits(0, "")
+	if got, err := d.ask(all); got != sound {
+		t.Errorf("the table has %q (%v), want %q", got, err, sound)
+	}
+}

@@ -215,6 +215,7 @@ type reloadWatch struct {
 	feed     Feed
 	reporter *reporter
 	stored   *lastStored
+	loads    *loads
 
 	isDue atomic.Bool
 	// tried are the orders that were last found due, at triedAt. Another partition may be keeping them waiting.
@@ -248,7 +249,7 @@ func (w *reloadWatch) plan(partitions []Progress) (map[string]Reload, error) {
 	}
 	due, err := w.planReloads(w.orders, partitions)
 	for _, p := range partitions {
-		err = cmp.Or(err, w.checkResends(p, w.cfg.Resend, due))
+		err = cmp.Or(err, w.checkResends(p, w.loads.resends(), due))
 	}
 	return due, err
 }
