@@ -13,7 +13,7 @@ import (
 )
 
 // A connection is one try at reading a request: a stream from each shard that
-// it needs, merged. In commit order each is a [race], which may outlast a node. When any of them fails they all end, and the Reader makes
+// it needs, merged. Each is usually a [race], which may outlast a node. When any of them fails they all end, and the Reader makes
 // another from its checkpoint. So one rule serves for a lost node, a change of
 // replica and a change in the number of shards.
 type connection struct {
@@ -68,6 +68,8 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 	if len(nodes) > 1 { // A merge needs every change and checkpoint of each shard.
 		req.IntervalMs, req.AfterTs, req.AfterKey = 0, 0, nil
 	}
+	// A relay has too little memory to tell the repeats of a stream in key order.
+	races := !conn.snapshot && (!req.GetKeyOrder() || conn.relay == nil) && conn.client.cfg.Hedge != HedgeNever
 	streams := make([]source, len(nodes))
 	for i, node := range nodes {
 		if !whole {
@@ -91,7 +93,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 			conn.withRows = s.withRows
 			req.From, req.History = new(uint64(s.from)), ""
 		}
-		if streams[i] = s; !conn.snapshot && !req.GetKeyOrder() && conn.client.cfg.Hedge != HedgeNever {
+		if streams[i] = s; races {
 			conn.races = append(conn.races, conn.startRace(s, node, req, len(nodes) > 1))
 			streams[i] = conn.races[i]
 		}

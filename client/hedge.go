@@ -8,7 +8,7 @@ import (
 )
 
 // A Hedge says when a Reader follows a shard on two capture nodes, and takes each change from the first to bring it.
-// That doubles the shard's traffic while it lasts. It applies to feeds in CommitOrder, outside a snapshot and a long catch-up.
+// That doubles the shard's traffic while it lasts. It does not apply to a snapshot or a long catch-up.
 type Hedge int
 
 const (

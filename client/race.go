@@ -13,7 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// A race reads one shard in commit order. It begins with one stream, adds a second from another
+// A race reads one shard. It begins with one stream, adds a second from another
 // node as its [Hedge] says, and hands out what either brings first. It fails only with its last stream.
 type race struct {
 	conn *connection
@@ -37,7 +37,7 @@ type race struct {
 type leg struct {
 	*stream
 	node captureNode
-	course
+	*strand
 	standing
 }
 
@@ -51,10 +51,11 @@ type legArrival struct {
 
 func (conn *connection) startRace(first *stream, node captureNode, req *pb.FeedRequest, partial bool) *race {
 	r := &race{conn: conn, req: proto.CloneOf(req), partial: partial, arrivals: make(chan legArrival), alarm: time.NewTimer(0)}
-	r.splice = splice{course: course{checkpoint: first.from}, history: first.history, highest: first.from, skipsTo: Timestamp(req.GetAfterTs())}
+	r.splice = newSplice(first.from, req.GetKeyOrder())
+	r.splice.history, r.splice.skipsTo = first.history, Timestamp(req.GetAfterTs())
 	r.tempo = tempo{interval: time.Duration(req.GetIntervalMs()) * time.Millisecond, gap: idleGap}
 	r.req.AfterTs, r.req.AfterKey, r.req.IfNew = 0, nil, ""
-	l := &leg{stream: first, node: node, course: r.splice.fork()}
+	l := &leg{stream: first, node: node, strand: r.splice.fork()}
 	r.legs = []*leg{l}
 	r.leader.Store(l)
 	conn.tasks.Go(func() { r.run(l) })
@@ -122,12 +123,14 @@ func (r *race) take(a legArrival, now time.Time) (Batch, error) {
 	}
 	leads := a.leg == r.leader.Load()
 	c := a.batch.Checkpoint
-	early := c != nil && !leads && now.Sub(r.tempo.lastAt) < r.tempo.interval && uint64(c.TS) != r.req.GetUntil()
+	tooSoon := c != nil && !leads && now.Sub(r.tempo.lastAt) < r.tempo.interval && uint64(c.TS) != r.req.GetUntil()
 	r.mu.Lock()
-	b, err := r.splice.take(&a.leg.course, a.batch, early)
+	b, err := r.splice.take(a.leg.strand, a.batch, tooSoon)
 	r.mu.Unlock()
-	if err != nil {
+	if errors.Is(err, errNodesDiffer) {
 		r.conn.client.cfg.Log.Warn("two capture nodes have sent different changes; resuming from the last checkpoint", "node", a.leg.address)
+	}
+	if err != nil {
 		return Batch{}, err
 	}
 	if r.conn.relay.charge(b.bytes() - a.batch.bytes()); !leads {
@@ -159,7 +162,7 @@ func (r *race) lose(l *leg, err error, now time.Time) error {
 		r.conn.client.noteFailure(node)
 		r.drop(l, now)
 		return nil
-	case passing || broken || l.course == r.splice.course:
+	case passing || broken || r.splice.level(l.strand):
 		return err
 	}
 	return errAskAgain // The refusal is of an earlier position than the Reader's.
@@ -184,6 +187,7 @@ func (r *race) drop(l *leg, now time.Time) {
 		r.conn.reconnects.Add(1)
 	}
 	l.fail(errAskAgain)
+	r.forget(l.strand)
 	kept := r.rival(l)
 	kept.rivalled.Store(false)
 	r.legs = []*leg{kept}
@@ -195,7 +199,9 @@ func (r *race) drop(l *leg, now time.Time) {
 func (r *race) steer(now time.Time, waiting time.Duration) {
 	always := r.conn.client.cfg.Hedge == HedgeAlways
 	if len(r.legs) == 2 {
-		if !always {
+		if i := slices.IndexFunc(r.legs, func(l *leg) bool { return len(l.repeats) > maxSplicedEarly }); i >= 0 {
+			r.drop(r.legs[i], now)
+		} else if !always {
 			r.judge(now)
 		}
 		return
@@ -244,22 +250,36 @@ func (r *race) judge(now time.Time) {
 	}
 }
 
-func (r *race) place() (course, string) {
+func (r *race) checkpoint() Timestamp {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.splice.checkpoint
+}
+
+func (r *race) fork() (_ *strand, history string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.splice.fork(), r.splice.history
 }
 
+func (r *race) forget(s *strand) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.splice.forget(s)
+}
+
 // seek opens a leg on the first twin of own to answer with a checkpoint that is of use. It returns nil if there is none.
 func (r *race) seek(own captureNode, ofUse func(twin, feed Timestamp) bool) (*leg, error) {
 	twin, found := r.conn.findTwin(own, r.req.GetShard() == nil, func(n captureNode) bool {
-		at, _ := r.place()
-		return (!r.partial || n.timeline == own.timeline) && ofUse(n.checkpoint, at.checkpoint)
+		return (!r.partial || n.timeline == own.timeline) && ofUse(n.checkpoint, r.checkpoint())
 	})
 	if !found {
 		return nil, nil
 	}
-	at, history := r.place()
+	at, history := r.fork()
+	if at == nil {
+		return nil, nil
+	}
 	req := proto.CloneOf(r.req) // Its count of deletions stays, so it cannot bring back a consumer that has been deleted.
 	if req.From, req.History = new(uint64(at.checkpoint)), history; r.partial {
 		req.History = ""
@@ -277,9 +297,10 @@ func (r *race) seek(own captureNode, ofUse func(twin, feed Timestamp) bool) (*le
 		}
 	}
 	if err != nil {
+		r.forget(at)
 		return nil, err
 	}
-	return &leg{stream: s, node: twin, course: at}, nil
+	return &leg{stream: s, node: twin, strand: at}, nil
 }
 
 // findTwin returns the first of the other nodes of own's shard, or of any shard, to answer and to suit.

@@ -1,6 +1,9 @@
 package client
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // errNodesDiffer ends a connection whose nodes have sent different changes, as they may across a restore.
 // The Reader then resumes from its position, and the check of that position says what has happened.
@@ -14,6 +17,13 @@ type course struct {
 	total      Sum // Of all changes.
 }
 
+// A strand is one stream's share of a splice.
+type strand struct {
+	course
+	// repeats has, in key order, the changes that have been handed out and that this stream has yet to bring.
+	repeats map[mark]struct{}
+}
+
 // A splice makes one feed of several nodes' streams, by taking each change and checkpoint from the first to bring it.
 // It takes something from a stream only once that stream has had exactly the changes that have been handed out.
 // So the result is always what that one node has sent, apart from where the checkpoints fall. It does no I/O.
@@ -23,20 +33,51 @@ type splice struct {
 	highest Timestamp // No change or checkpoint above it has been handed out.
 	// skipsTo bounds the changes that a stream may have been asked to skip.
 	skipsTo Timestamp
+
+	// In key order, where each node has an order of its own, early has the changes above the checkpoint, and strands all the streams.
+	early   tally
+	strands []*strand
+}
+
+// A splice in key order takes no further stream while over maxSplicedEarly changes are above its checkpoint.
+const maxSplicedEarly = 1 << 18
+
+func newSplice(from Timestamp, keyOrder bool) splice {
+	return splice{course: course{checkpoint: from}, highest: from, early: tally{keyOrder: keyOrder, checkpoint: from, maxEarly: maxSplicedEarly}}
 }
 
 func minus(a, b Sum) Sum { return Sum{Count: a.Count - b.Count, Digest: a.Digest - b.Digest} }
 
-// fork returns the course of a stream that begins at the last checkpoint.
-func (s *splice) fork() course { return course{s.checkpoint, s.covered, s.covered} }
+// fork returns the strand of a stream that begins at the last checkpoint, or nil if its repeats could not be told. End it with forget.
+func (s *splice) fork() *strand {
+	if len(s.early.lumps) > 0 {
+		return nil
+	}
+	own := &strand{course{s.checkpoint, s.covered, s.covered}, map[mark]struct{}{}}
+	for _, m := range s.early.early {
+		own.repeats[m] = struct{}{}
+	}
+	s.strands = append(s.strands, own)
+	return own
+}
 
-// take returns what is new in the next batch of the stream that has come as far as own. With early set, it leaves the checkpoint out.
+func (s *splice) forget(own *strand) {
+	s.strands = slices.DeleteFunc(s.strands, func(other *strand) bool { return other == own })
+}
+
+// level reports whether a stream has brought exactly what has been handed out.
+func (s *splice) level(own *strand) bool { return own.course == s.course && len(own.repeats) == 0 }
+
+// take returns what is new in the next batch of the stream that has come as far as own. With tooSoon set, it leaves the checkpoint out.
 // Changes that a checkpoint follows are not hashed here, since whoever takes the result compares them with that checkpoint.
-func (s *splice) take(own *course, b Batch, early bool) (Batch, error) {
-	before, last := *own, Timestamp(0)
+func (s *splice) take(own *strand, b Batch, tooSoon bool) (Batch, error) {
+	if s.early.keyOrder {
+		return s.takeByKey(own, b, tooSoon)
+	}
+	before, last := own.course, Timestamp(0)
 	if c := b.Checkpoint; c != nil {
 		covered := own.covered.Plus(c.Sum)
-		*own, last = course{c.TS, covered, covered}, c.TS
+		own.course, last = course{c.TS, covered, covered}, c.TS
 	} else {
 		if own.total = own.total.Plus(b.Skipped); b.Skipped.Count > 0 {
 			last = s.skipsTo
@@ -51,7 +92,7 @@ func (s *splice) take(own *course, b Batch, early bool) (Batch, error) {
 			return Batch{Heartbeat: b.Heartbeat}, err
 		}
 	}
-	if early {
+	if tooSoon {
 		b.Checkpoint = nil
 	}
 	s.total, s.highest = own.total, max(s.highest, last)
@@ -86,4 +127,49 @@ func (s *splice) trim(b *Batch, from, to Sum) error {
 		b.Checkpoint = nil
 	}
 	return nil
+}
+
+// takeByKey is take in key order. A change is new if no stream has brought it. Its key's earlier ones have then been handed out, since this stream has brought them.
+func (s *splice) takeByKey(own *strand, b Batch, tooSoon bool) (Batch, error) {
+	level, sifts := s.level(own), len(own.repeats) > 0
+	var fresh run
+	for rest := b.run(); !rest.empty(); {
+		r, before := rest.cut()
+		m := markOf(r)
+		if _, repeated := own.repeats[m]; repeated {
+			delete(own.repeats, m)
+			continue
+		}
+		if err := s.early.add(m); err != nil && level {
+			return Batch{}, err
+		} else if err != nil {
+			return Batch{}, errNodesDiffer
+		}
+		for _, other := range s.strands {
+			if other != own {
+				other.repeats[m] = struct{}{}
+			}
+		}
+		if sifts {
+			fresh.add(r, before)
+		}
+	}
+	if sifts {
+		b.Changes, b.Before = fresh.changes, fresh.before
+	}
+	c := b.Checkpoint
+	if c == nil {
+		return b, nil
+	}
+	covered := own.covered.Plus(c.Sum)
+	if own.course = (course{c.TS, covered, covered}); tooSoon || !level && c.TS <= s.checkpoint {
+		b.Checkpoint = nil
+		return b, nil
+	}
+	c.Sum = minus(covered, s.covered)
+	if err := s.early.check(*c); err != nil && !level {
+		return Batch{}, errNodesDiffer
+	}
+	s.course, s.history = own.course, c.History
+	return b, nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 type scriptedLeg struct {
-	course
+	*strand
 	feed []Batch
 }
 
@@ -32,22 +32,30 @@ func skipping(feed []Batch, last Record) (sent []Batch) {
 
 // spliceUntil races two streams, and replaces either at random. It stops after so many steps.
 func spliceUntil(rng *rand.Rand, l *lineage, history []Record, steps int) (handed []Batch, err error) {
-	s := splice{course: course{checkpoint: l.resume}, highest: l.resume}
+	s, order := newSplice(l.resume, l.tally.keyOrder), CommitOrder
+	if l.tally.keyOrder {
+		order = KeyOrder
+	}
 	if l.last != nil {
 		s.skipsTo = l.last.TS()
 	}
-	legs := []*scriptedLeg{{s.fork(), skipping(randomFeed(rng, history, l.resume, CommitOrder), l.last)}}
+	legs := []*scriptedLeg{{s.fork(), skipping(randomFeed(rng, history, l.resume, order), l.last)}}
 	for turn := 0; steps > 0 && l.resume < lastTS; steps-- {
 		switch rng.IntN(12) {
 		case 0:
-			legs = []*scriptedLeg{legs[rng.IntN(len(legs))], {s.fork(), randomFeed(rng, history, s.checkpoint, CommitOrder)}}
+			if len(legs) == 2 {
+				i := rng.IntN(2)
+				s.forget(legs[i].strand)
+				legs = slices.Delete(legs, i, i+1)
+			}
+			legs = append(legs, &scriptedLeg{s.fork(), randomFeed(rng, history, s.checkpoint, order)})
 		case 1, 2, 3:
 			turn++
 		}
 		leg := legs[turn%len(legs)]
 		b := leg.feed[0]
 		leg.feed = leg.feed[1:]
-		b, err = s.take(&leg.course, b, len(leg.feed) > 0 && rng.IntN(10) == 0)
+		b, err = s.take(leg.strand, b, len(leg.feed) > 0 && rng.IntN(10) == 0)
 		if err == nil {
 			b, err = l.accept(b)
 		}
@@ -60,18 +68,17 @@ func spliceUntil(rng *rand.Rand, l *lineage, history []Record, steps int) (hande
 }
 
 func TestEachChangeIsHandedOutOnceWhicheverNodeBringsItFirst(t *testing.T) {
-	for seed := range uint64(300) {
-		rng := rand.New(rand.NewPCG(seed, 0))
-		history, l := randomHistory(rng), newLineage(0, Options{})
+	eachSeedAndOrder(t, func(t *testing.T, rng *rand.Rand, order Order) {
+		history, l := randomHistory(rng), newLineage(0, Options{Order: order})
 		var all []Batch
 		for ; l.resume < lastTS; l.reconnected() {
 			handed, err := spliceUntil(rng, l, history, 1+rng.IntN(40))
 			if all = append(all, handed...); err != nil {
-				t.Fatalf("seed %d: %v", seed, err)
+				t.Fatal(err)
 			}
 		}
-		checkFeed(t, history, CommitOrder, all)
-	}
+		checkFeed(t, history, order, all)
+	})
 }
 
 // The second node is of a cluster that was restored, and has gone on differently.
@@ -82,14 +89,14 @@ func TestNodesOfTwoHistoriesAreNeverSplicedIntoAThird(t *testing.T) {
 		ours, parted := randomHistory(rng), Timestamp(rng.IntN(lastTS))
 		theirs := slices.DeleteFunc(slices.Clone(ours), func(r Record) bool { return r.TS() > parted })
 		theirs = append(theirs, slices.DeleteFunc(randomHistory(rng), func(r Record) bool { return r.TS() <= parted+Timestamp(seed%50) })...)
-		s := splice{}
-		legs := []*scriptedLeg{{feed: randomFeed(rng, ours, 0, CommitOrder)}, {feed: randomFeed(rng, theirs, 0, CommitOrder)}}
+		s := newSplice(0, false)
+		legs := []*scriptedLeg{{s.fork(), randomFeed(rng, ours, 0, CommitOrder)}, {s.fork(), randomFeed(rng, theirs, 0, CommitOrder)}}
 		var got Block
 		var err error
 		for turn := 0; err == nil && s.checkpoint < lastTS; turn += rng.IntN(2) {
 			leg, history := legs[turn%2], [][]Record{ours, theirs}[turn%2]
 			var b Batch
-			b, err = s.take(&leg.course, leg.feed[0], false)
+			b, err = s.take(leg.strand, leg.feed[0], false)
 			if leg.feed, got = leg.feed[1:], append(got, b.Changes...); b.empty() {
 				if len(leg.feed) == 0 && err == nil {
 					t.Fatalf("seed %d: a stream has ended without its last checkpoint being taken or refused", seed)
@@ -111,6 +118,23 @@ func TestNodesOfTwoHistoriesAreNeverSplicedIntoAThird(t *testing.T) {
 	}
 }
 
+func TestInKeyOrderNoCheckpointPassesAChangeThatItsNodeLacks(t *testing.T) {
+	lost, late := record(5, "a", "lost"), record(3, "b", "of the other history")
+	for name, second := range map[string]Batch{
+		"its checkpoint leaves out a change":        {Checkpoint: &Checkpoint{TS: 6}},
+		"it has a change below the last checkpoint": {Changes: blockOf(late)},
+	} {
+		s := newSplice(0, true)
+		first, other := s.fork(), s.fork()
+		if _, err := s.take(first, Batch{Changes: blockOf(lost), Checkpoint: &Checkpoint{TS: 4}}, false); err != nil {
+			t.Fatal(err)
+		}
+		if b, err := s.take(other, second, false); !errors.Is(err, errAskAgain) || !b.empty() {
+			t.Errorf("%s: got %+v, %v", name, b, err)
+		}
+	}
+}
+
 // playRace has two nodes send a checkpoint every 5 ms, each with its own delay. It returns the node that is kept, or -1, and since when.
 func playRace(t *testing.T, delay func(node int, elapsed time.Duration) time.Duration) (kept int, since time.Duration) {
 	const step = 5 * time.Millisecond
@@ -121,7 +145,7 @@ func playRace(t *testing.T, delay func(node int, elapsed time.Duration) time.Dur
 	defer c.Close()
 	began := time.Unix(1<<30, 0)
 	r := &race{conn: &connection{client: c, reconnects: &new(Reader).reconnects}, tempo: tempo{gap: step}}
-	legs := []*leg{{stream: &stream{fail: func(error) {}}}, {stream: &stream{fail: func(error) {}}}}
+	legs := []*leg{{stream: &stream{fail: func(error) {}}, strand: r.splice.fork()}, {stream: &stream{fail: func(error) {}}, strand: r.splice.fork()}}
 	r.legs = legs[:1:1]
 	r.leader.Store(legs[0])
 	r.admit(legs[1], nil, began)

@@ -32,7 +32,14 @@ These rules keep slowness from making more work.
 - If two streams stay late for two seconds, one is closed, since the reader's own link may be too narrow for both. A second stream that did not help doubles the rest before the next, up to 30 s.
 - Lateness is judged mainly by arrivals. Timestamps leap ahead of the clocks when the oracle changes, and then stand nearly still, which is just when a lost zone needs the second node.
 
-Key order is left out. Its streams differ in order, so the reader would have to remember every change above the checkpoint a second time.
+In key order the streams differ in their order, so a count names nothing. Each stream instead has the set of changes that the other has brought first, and a checkpoint is taken only if its sum is that of what was handed out.
+That needs every change above the checkpoint to be hashed and remembered a second time, so no second stream is opened while those are over 262,144, or in a capture node that merges for others.
+
+## Python and Java
+
+A second stream would double the parsing, which is what limits Python. So both clients only leave sooner. When bytes are overdue they ask another node for `/healthz`, and then their own, and leave if only the other answers.
+That needs nothing new from the node, and a quiet feed or a fault of the reader's own link makes nobody leave. Leaving after a short silence alone would have sent a reader to a frozen node at each stall of the good one.
+It does not help them against a node that is saturated and still answers, unless that node is only one of the shards that their own node merges.
 
 ## Figures
 

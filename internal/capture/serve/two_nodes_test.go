@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -24,25 +25,28 @@ func (w *world) twoOfEachShard(shards uint32) (fronts []*front) {
 	return fronts
 }
 
-func eachCountOfShards(t *testing.T, test func(*testing.T, *world, []*front)) {
+func eachCountOfShards(t *testing.T, test func(*testing.T, *world, []*front, client.Options)) {
 	for _, shards := range []uint32{1, 2} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			test(t, w, w.twoOfEachShard(shards))
+			eachOrder(t, func(t *testing.T, w *world, o client.Options) {
+				o.From = new(w.tick())
+				test(t, w, w.twoOfEachShard(shards), o)
+			})
 		})
 	}
 }
 
 // The reader would wait for the silent node for longer than the test does, so only a second stream can bring the changes.
 func TestAReaderGoesOnBesideASilentNodeBeforeItHasGivenThatUp(t *testing.T) {
-	eachCountOfShards(t, func(t *testing.T, w *world, fronts []*front) {
+	eachCountOfShards(t, func(t *testing.T, w *world, fronts []*front, o client.Options) {
+		o.Consumer = "billing"
 		cfg, proxies := client.Config{Route: client.RouteListed, Silence: time.Hour}, map[string]*proxy{}
 		for _, f := range fronts {
 			p := startProxy(t, f.addr, 0)
 			cfg.Addresses, proxies[p.addr] = append(cfg.Addresses, p.addr), p
 		}
-		p := w.tap(w.dial(cfg), client.Options{Consumer: "billing", From: new(w.tick())})
+		p := w.tap(w.dial(cfg), o)
 		w.traffic(100)
 		p.catchUp()
 		silent := p.r.Nodes()[0]
@@ -72,13 +76,14 @@ func stallInTurn(t *testing.T, w *world, fronts []*front) {
 }
 
 func TestAFeedAndItsHistoriesAreExactWhileTwoNodesOvertakeEachOther(t *testing.T) {
-	eachCountOfShards(t, func(t *testing.T, w *world, fronts []*front) {
-		p := w.tap(w.dial(client.Config{Hedge: client.HedgeAlways}, fronts...), client.Options{Before: true})
+	eachCountOfShards(t, func(t *testing.T, w *world, fronts []*front, o client.Options) {
+		o.Before = true
+		p := w.tap(w.dial(client.Config{Hedge: client.HedgeAlways}, fronts...), o)
 		stallInTurn(t, w, fronts)
 		for changes, from := 0, ""; changes < 8; {
 			w.traffic(3)
 			p.catchUp()
-			at := must(timeline.Parse(p.r.History()))
+			at := must(timeline.Parse(strings.Split(p.r.History(), "~")[0]))
 			if want := must(w.Sum(t.Context(), backfill.Keys{}, at.Older.From, at.TS)); at.TS != p.r.Checkpoint() || at.Older.Sum != want {
 				t.Fatalf("checkpoint %s has the evidence %+v, want %+v", p.r.Checkpoint(), at, want)
 			}
