@@ -83,7 +83,7 @@ round trips of 4 ms and one capture node, for 22 s. Nodes were stopped and conti
 Lag counts from the writer's answer, which now mostly comes after the checkpoint. So the honest gain is the one from start to checkpoint, 2.6 times, and what is left of that time is the commit itself.
 
 The miss is not the join's: it waited for parts for at most 60 ms of a run, and was blind once, for 1.4 s. The one capture node and the oracle each stood still for up to several hundred ms,
-and a consumer's lag cannot be shorter than a stall of the only node that it reads. The cure is to read each shard from two nodes and take the first, which is not built.
+and a consumer's lag cannot be shorter than a stall of the only node that it reads. The cure is to read each shard from two nodes and take the first, which [was built later](reading-two-nodes.md).
 
 ### On quiet machines
 
@@ -118,7 +118,27 @@ The 48 stores again, with no other stalls. A rack is 12 of them. The figures are
 | p99 from start to checkpoint | 685 (641–997) | **2,255** (2,104–2,319) | 627 (583–1,059) | 1,017 (435–1,698) |
 
 So the lag met its target, and the time from start to checkpoint got worse, which is why the two are always given together. Each build ran with its own generator, and the new one's client then waited
-for up to 3.2 s before it gave up a silent store. That is the likely cause, but **it has not been shown that the log has no part in it.** The next step is to time one build with the log off and on.
+for up to 3.2 s before it gave up a silent store. That was the cause, as the next table shows.
+
+### One build, with the log off and on
+
+These are from after the client was mended, with [readers on two nodes](reading-two-nodes.md) and [a bridge between oracles](bridging-oracles.md). They are the medians and ranges of three runs each, in turn, on a 32-core EPYC with 48 stores, in ms. All histories were clean.
+The rack and the store had 16 cores each, at 2,400 commits a second and with round trips of 4 ms, for the first 6 and 4 s of the fault. The zone had all cores, at 18,839 a second, and took the oracle and a capture node along.
+
+| | Log | Lag p99 | Greatest age | Commit p50 | Commit p99 | p99 from start to checkpoint |
+|---|---|---|---|---|---|---|
+| A frozen store | Off | 439 (404–497) | 560 (498–590) | 102 | 194 (182–215) | 562 (510–640) |
+| | On | **19** (16–43) | 127 (110–157) | 120 | 211 (195–238) | **222** (193–238) |
+| A frozen rack | Off | 612 (606–673) | 729 (708–770) | 66 | 691 (671–760) | 753 (746–824) |
+| | On | **13** (6–20) | 128 (122–146) | 80 | 737 (697–750) | 737 (697–750) |
+| A frozen zone, first 5 s | Off | 847 (372–1,017) | 966 (869–1,076) | 25 | 876 (685–1,127) | 1,071 (964–1,219) |
+| | On | **65** (58–85) | 528 (470–581) | 29 | 698 (674–1,077) | 712 (711–1,080) |
+| The next 3 s | Off | 29 (28–131) | 50 (49–159) | 23 | 56 (52–104) | 69 (68–182) |
+| | On | 7.6 (5.4–11) | 53 (45–55) | 26 | 60 (54–69) | 57 (56–66) |
+
+So the commits of two seconds were the client's, and the log adds 3 to 18 ms to the median commit. With a lost rack, the time from start to checkpoint is that of the commits which wait for an election, with or without the log.
+The zone's writes resumed after 929 ms (406–1,388) with the log off, and 960 (270–1,412) with it on, against a goal of 2 s. The earlier figure of 4.3 s was the client's too.
+With the zone lost, capture took 1.7 cores with the log off, and 2.75 with it on.
 
 ### On 400 stores, in shadow
 
@@ -151,4 +171,4 @@ Lag and commit latency did not differ. So it removes about a third. The rest is 
 
 ### Has it earned the default?
 
-Not yet. It wins clearly among stalling stores, gains nothing on quiet ones, and the figures with a frozen rack are open. On 400 stores it has been right, but not yet fast.
+Not yet. It wins clearly among stalling stores, and when a store, a rack or a zone is lost. It gains nothing on quiet ones. On 400 stores it has been right, but not yet fast.

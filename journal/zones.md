@@ -100,4 +100,4 @@ One machine with 32 cores ran everything. Offered 35,000 commits a second, it ca
 | Frozen | 1,073 | 3,728 | 4,446 | 18,801 of 18,790 | 43 | 232 |
 
 The p99 lag before the faults was 89 to 144 ms. It is lower during the outage only because the lost nodes leave their cores to the others, which real zones would not.
-**A frozen zone misses the goal of 2 s for commits.** The checkpoint shows that the new leaders were there after a second, so the rest is in the writers. The likely cause is that their patience with a silent store grew with the bytes that it owed, up to 3.2 s. These runs are from before that was changed.
+**A frozen zone misses the goal of 2 s for commits.** The checkpoint shows that the new leaders were there after a second, so the rest is in the writers. The likely cause is that their patience with a silent store grew with the bytes that it owed, up to 3.2 s. These runs are from before that was changed. Afterwards, [six runs](the-join.md#one-build-with-the-log-off-and-on) had writes resume after 0.3 to 1.4 s.
