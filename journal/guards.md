@@ -103,8 +103,7 @@ These rules were in neither the design nor its review. I found them on paper whi
 | An unsure verdict counts only once the leader has been confirmed | A deposed leader says "never", although its successor has committed on the log's word |
 | A logged anchor tells of its commit only once that is replicated | A deposed leader passes on a stamp that control has since lost, and its successor rolls back |
 
-**What the model leaves out.** A verdict may change from a stamp to none, as when control's disks are set back, but never from none to a stamp. That would take a restore of older disks and then one of newer disks,
-with a part in doubt and a deposed leader alive throughout. On paper that can tear the transaction. The model also has no serials, and the bound of 5 s is little more than its own promise restated.
+**What the model leaves out.** At first a verdict could change from a stamp to none, but never back. [That hid a tear](bugs/two-restores-could-tear-a-logged-transaction.md). The model has no serials, and the bound of 5 s is little more than its own promise restated.
 
 ## The simulation
 

@@ -48,7 +48,7 @@ That leaves one case: a node restarts, and the oracle is lost before the node ha
 After a restore, the log or the stores may have lost something, so a part from an earlier timeline must ask its other anchors too. The review's rule was: commit if an anchor has, or if the log has the stamp and all anchors are still locked.
 That is right if all parts get the same word from the log. They need not, since one part may have its verdict from before control was set back.
 
-My first cure voided a part's verdict whenever another anchor asked about it. On paper, two parts then void each other's for ever. The second is in the code:
+My first cure voided a part's verdict whenever another anchor asked about it. On paper, two parts then void each other's for ever. The second was this, until [two restores in a row](bugs/two-restores-could-tear-a-logged-transaction.md) broke it too:
 
 - A logged anchor without a verdict answers "undecided". The question does not seal it.
 - With an unsure verdict it confirms its leadership, and is then *willing* or *unwilling*. Any leader may commit a logged part, so a deposed one's word is worth nothing. Without the log only the voter could, which is why today's questions need no confirmation.

@@ -1228,7 +1228,7 @@ type PushResponse_Status struct {
 	Commit  uint64 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The sender's owner has locked the primary. Only a question is told so.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	// A logged anchor has a stamp from the log, and commits if all others have. Only a question is told so.
+	// A logged anchor will end as the first anchor of its transaction does. Only a question is told so.
 	Willing       bool `protobuf:"varint,5,opt,name=willing,proto3" json:"willing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,6 +5,7 @@ package commitmodel
 // A decisionLog is what the oracles know of the transaction.
 type decisionLog struct {
 	stamp    record                  // Two control nodes have synced it.
+	setAside record                  // The stamp is on disks that a restore has replaced.
 	unsynced [secondEpoch + 1]record // A stamp that each epoch has taken, and not synced.
 	barred   [secondEpoch + 1]bool   // Bars are kept only in memory.
 	trimmed  bool
@@ -124,7 +125,7 @@ func (m *model) sealedSteps(s *state, p place) {
 
 func (m *model) verdictSteps(s *state, p place) {
 	switch was := s.at(p); {
-	case was.will != noWill:
+	case was.willing:
 		m.pollSteps(s, p)
 	case !was.verdict.ended():
 		m.askOracle(s, p)
@@ -133,8 +134,8 @@ func (m *model) verdictSteps(s *state, p place) {
 		st.decided, st.verdict = was.verdict.record, verdict{}
 	case s.leads(p) || !m.follows(UnsureVerdictNeedsLeader):
 		st := m.will(s, p, "confirms that it leads, and takes an unsure verdict").at(p)
-		if st.will, st.verdict = unwilling, (verdict{}); was.verdict.status == committed && m.follows(UnsureStampIsHonoured) {
-			st.will, st.offered = willing, was.verdict.at
+		if st.willing, st.verdict = true, (verdict{}); was.verdict.status == committed && m.follows(UnsureStampIsHonoured) {
+			st.offered = was.verdict.at
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (m *model) elect(s *state, part int) {
 	kr.sealSecondLock()
 	st.led, st.applied, st.pending, st.durable = true, kr.log, entry{}, false
 	st.heard = max(st.heard, kr.inherited)
-	st.verdict, st.will, st.offered = verdict{}, noWill, 0
+	st.verdict, st.willing, st.offered = verdict{}, false, 0
 	if st.applied.logged { // A verdict, and what came of it, lasts only as long as a leadership.
 		st.attempt = attempt{}
 	}

@@ -1,15 +1,9 @@
 package commitmodel
 
+import "cmp"
+
 // This file sets disks back. A logged part of an earlier timeline then cannot go by the log alone, and polls the other anchors.
-
-// A will is what a part that has an unsure verdict tells the others.
-type will uint8
-
-const (
-	noWill    will = iota
-	willing        // It has the stamp, and commits if all others are willing.
-	unwilling      // It commits only if another anchor has.
-)
+// Verdicts may change with each restore, so only the first anchor's counts, and only once its outcome is replicated.
 
 // A snapshot is the stores' disks at one moment.
 type snapshot struct {
@@ -22,7 +16,12 @@ func (m *model) restoreSteps(s *state) {
 		m.may(s, nowhere, "all control nodes restart").coldStart()
 		n := m.may(s, nowhere, "control's disks are set back")
 		n.coldStart()
-		n.log.stamp, n.log.delivered = record{}, 0
+		n.log.stamp, n.log.setAside, n.log.delivered = record{}, cmp.Or(s.log.stamp, s.log.setAside), 0
+		if s.log.setAside.ended() {
+			n = m.may(s, nowhere, "control's newer disks are put back")
+			n.coldStart()
+			n.log.stamp = s.log.setAside
+		}
 	}
 	switch {
 	case !s.left.StoresSetBack:
@@ -53,8 +52,8 @@ func (m *model) pollSteps(s *state, p place) {
 	unanswered := uint8(1<<m.Parts-1) &^ (1 << p.part) &^ s.at(p).denied
 	if unanswered == 0 {
 		st := m.will(s, p, "has heard all anchors").at(p)
-		if st.attempt = (attempt{decided: rollback}); s.at(p).will == willing {
-			st.decided = record{committed, s.at(p).offered}
+		if st.attempt = (attempt{decided: rollback, refusing: p.part == 0}); s.at(p).offered != 0 {
+			st.attempt = attempt{decided: record{committed, s.at(p).offered}}
 		}
 		return
 	}
@@ -62,41 +61,38 @@ func (m *model) pollSteps(s *state, p place) {
 		for i, what := range questions[part] {
 			if asked := (place{part, i}); unanswered&(1<<part) != 0 && s.at(asked).led {
 				n := m.will(s, p, what)
-				commit, theirs := m.poll(n, asked)
-				m.hearPoll(n.at(p), part, commit, theirs)
+				outcome, willing := m.poll(n, asked)
+				m.hearPoll(n.at(p), part, outcome, willing)
 			}
 		}
 	}
 }
 
-// poll puts a logged part's question to the store at p. The answer is a commit, a will, or neither for "ask again".
-func (m *model) poll(s *state, p place) (commit record, theirs will) {
+// poll puts a logged part's question to the store at p. The answer is an outcome, that it is willing, or neither for "ask again".
+func (m *model) poll(s *state, p place) (outcome record, willing bool) {
 	switch st := s.at(p); {
 	case st.applied.part.status != locked:
-		switch answer := m.ask(s, p); answer.status {
-		case committed:
-			return answer, noWill
-		case rolledBack:
-			return record{}, unwilling
+		return m.ask(s, p), false
+	case st.decided.status == committed:
+		if !m.follows(LoggedCommitIsToldAfterRaft) {
+			return st.decided, false
 		}
-	case st.decided.status == committed && !m.follows(LoggedCommitIsToldAfterRaft):
-		return st.decided, noWill
-	case st.decided == rollback, st.will == noWill && st.decided.status != committed && !m.follows(AnchorWithoutVerdictDefers):
-		return record{}, unwilling
+	case st.refusing && m.follows(RefusalIsToldAfterRaft):
+	case st.decided == rollback, !st.willing && !m.follows(AnchorWithoutVerdictDefers):
+		return rollback, false
 	default:
-		return record{}, st.will
+		return record{}, st.willing && (p.part != 0 || !m.follows(FirstAnchorDecides))
 	}
-	return record{}, noWill
+	return record{}, false
 }
 
-func (m *model) hearPoll(st *store, from int, commit record, theirs will) {
+func (m *model) hearPoll(st *store, from int, outcome record, willing bool) {
 	switch {
-	case commit.ended():
-		st.attempt = attempt{decided: commit}
-	case theirs == noWill:
-	case theirs == st.will, st.will == unwilling && !m.follows(UnwillingAwaitsWilling), st.will == willing && !m.follows(WillingNeedsAll):
+	case outcome.status == committed:
+		st.attempt = attempt{decided: outcome}
+	case outcome.ended() && m.follows(UnsureStampNeedsAll):
+		st.denied, st.offered = st.denied|1<<from, 0
+	case outcome.ended(), willing:
 		st.denied |= 1 << from
-	case st.will == willing:
-		st.attempt = attempt{will: unwilling}
 	}
 }

@@ -75,10 +75,11 @@ const (
 
 	EarlierVerdictIsUnsure      // The log alone does not decide a transaction of an earlier timeline.
 	UnsureStampIsHonoured       // But its stamp stands if every anchor is still locked.
-	WillingNeedsAll             // And only then.
+	UnsureStampNeedsAll         // And only then.
 	UnsureVerdictNeedsLeader    // An unsure verdict counts once the store has confirmed that it still leads.
 	AnchorWithoutVerdictDefers  // A logged anchor that has no verdict says to ask again.
-	UnwillingAwaitsWilling      // A part does not roll back while another is willing.
+	FirstAnchorDecides          // With unsure verdicts, no part ends before the first anchor has.
+	RefusalIsToldAfterRaft      // That one tells of its rollback only once it is replicated.
 	LoggedCommitIsToldAfterRaft // A logged anchor tells of its commit only once that is replicated.
 
 	// The log's copies.

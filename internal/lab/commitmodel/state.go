@@ -76,11 +76,13 @@ type vote struct {
 
 // An attempt is a leader's progress in ending its part.
 type attempt struct {
-	decided record    // The outcome that it will propose.
-	dropped bool      // No stamp can exist, so the lock holds nothing and the client may be told.
-	denied  uint8     // A bit for each range that has answered that it has not committed.
-	will    will      // With an unsure verdict, denied has the ranges whose will is the same.
-	offered timestamp // The stamp of a part that is willing.
+	decided record // The outcome that it will propose.
+	dropped bool   // No stamp can exist, so the lock holds nothing and the client may be told.
+	denied  uint8  // A bit for each range that has answered that it has not committed.
+	// A part with an unsure verdict is willing to end as the first anchor does. Denied then also has the ranges that are willing.
+	willing  bool
+	offered  timestamp // Its verdict's stamp, unless some anchor has rolled back.
+	refusing bool      // The first anchor has decided to roll back.
 }
 
 // A store is one replica of one range.

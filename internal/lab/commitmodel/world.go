@@ -53,7 +53,7 @@ type Faults struct {
 	Failover    bool  // The oracle is replaced.
 	Split       bool  // A range splits between its part's two locks, and may merge again.
 
-	ColdStarts    uint8 // All control nodes restart, perhaps with old disks, and a timeline begins.
+	ColdStarts    uint8 // All control nodes restart, perhaps with older or newer disks, and a timeline begins.
 	StoresSetBack bool  // All stores go back to one moment.
 	Demotion      bool  // The oracle may stamp no more.
 	Trim          bool  // The oracle forgets a stamp or a bar.

@@ -49,10 +49,8 @@ func (t *Tracker) takeVerdict(p *part, v sequence.Verdict) {
 	case p.ending || !t.stillLeads(p) || p.anchor.Holder().Decided():
 	case v.Later:
 		p.askAt = t.clock.Now + askAgainAfter
-	case v.Unsure && v.Commit != 0:
-		t.takeStance(p, txn.Willing)
 	case v.Unsure:
-		t.takeStance(p, txn.Unwilling)
+		p.consulting, t.wishes = true, append(t.wishes, p)
 	case v.Commit != 0:
 		p.anchor.StampFromLog(v.Commit)
 		t.end(p)
@@ -62,27 +60,17 @@ func (t *Tracker) takeVerdict(p *part, v sequence.Verdict) {
 	}
 }
 
-// A wish is a stance that awaits the confirmation of its leader.
-type wish struct {
-	*part
-	stance txn.Stance
-}
-
-func (t *Tracker) takeStance(p *part, s txn.Stance) {
-	p.consulting, t.wishes = true, append(t.wishes, wish{p, s})
-}
-
-// confirmWishes is TakeEndings for the commands that confirm a leader.
+// confirmWishes is TakeEndings for the commands that confirm a leader, whose part then is willing.
 func (t *Tracker) confirmWishes(run func(rangeID uint64, c txn.Command, done func(reply any, err error))) {
 	wishes := t.wishes
 	t.wishes = nil
 	for _, w := range wishes {
-		if !t.stillLeads(w.part) {
+		if !t.stillLeads(w) {
 			continue
 		}
 		run(w.anchor.Holder().Range(), txn.Confirm(w.anchor), func(_ any, err error) {
-			if w.consulting, w.askAt = false, 0; err == nil && !w.ending && t.stillLeads(w.part) {
-				w.anchor.SetStance(w.stance)
+			if w.consulting, w.askAt = false, 0; err == nil && !w.ending && t.stillLeads(w) {
+				w.anchor.SetStance(txn.Willing)
 				w.unsure = w.anchor.Others()
 			}
 		})

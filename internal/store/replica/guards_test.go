@@ -51,17 +51,3 @@ func TestAPrewriteWaitsUntilItsGuardIsStampedOrTheLogStops(t *testing.T) {
 		})
 	}
 }
-
-// The other anchor may have heard that this one was willing, from an earlier leader that had the stamp.
-func TestAnUnwillingPartDoesNotRollBackWhileAnotherIsWilling(t *testing.T) {
-	c := newLoggedRig(t)
-	tx := c.inParts("a", "z")
-	tx.vote(0)
-	tx.vote(1)
-	c.right.mute = true
-	tx.rule(c.right, sequence.Verdict{Commit: c.now(), Unsure: true})
-	tx.rule(c.left, sequence.Verdict{Unsure: true})
-	c.staysLocked(c.left)
-	c.right.mute = false
-	c.expectEnd("az", 0)
-}

@@ -77,7 +77,7 @@ func TestPartsEndAlikeWhenTheLogIsUnsure(t *testing.T) {
 	for _, c := range []struct {
 		left, right string
 		commits     bool
-	}{{stamp, stamp, true}, {none, none, false}, {stamp, none, false}, {none, stamp, false}, {stamp, lost, false}, {none, sure, true}, {stamp, sure, true}} {
+	}{{stamp, stamp, true}, {none, none, false}, {stamp, none, true}, {none, stamp, false}, {stamp, lost, false}, {none, sure, true}, {stamp, sure, true}} {
 		t.Run(c.left+", and "+c.right, func(t *testing.T) {
 			r := newLoggedRig(t)
 			tx := r.inParts("a", "z")
@@ -121,4 +121,44 @@ func TestADeposedLeaderDoesNotSpeakForALoggedPart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyTheFirstAnchorGoesByAnUnsureVerdict(t *testing.T) {
+	c := newLoggedRig(t)
+	tx := c.inParts("a", "z")
+	tx.vote(0)
+	tx.vote(1)
+	c.left.mute = true
+	tx.rule(c.left, sequence.Verdict{Unsure: true})
+	tx.rule(c.right, sequence.Verdict{Commit: c.now(), Unsure: true})
+	if c.run(time.Second); len(c.right.replica("z").table.Holders()) == 0 {
+		t.Fatal("the second part has ended before the first")
+	}
+	c.left.mute = false
+	c.expectEnd("az", 0)
+}
+
+// Control has been restored from older disks, and then from newer ones.
+func TestAnUnsureRefusalIsNotToldBeforeItIsReplicated(t *testing.T) {
+	c := newLoggedRig(t)
+	tx := c.inParts("a", "z")
+	tx.vote(0)
+	tx.vote(1)
+	deposed, holder, commit := c.left, c.left.replica("a").table.Holders()[0], c.now()
+	deposed.mute = true
+	tx.rule(deposed, sequence.Verdict{Unsure: true})
+	tx.rule(c.right, sequence.Verdict{Commit: commit, Unsure: true})
+	c.until("the first anchor is willing", func() bool { return holder.Anchor().Stance() == txn.Willing })
+	deposed.mute = false
+	c.isolate(1)
+	c.until("it refuses", func() bool { return holder.Anchor().Stance() == txn.Refusing })
+	var status txn.Status
+	deposed.host.Push([]txn.Push{{ID: holder.ID, Question: true}}, func(answers []txn.Status) { status = answers[0] })
+	if status.Decided || status.Willing || status.MinCommit == 0 {
+		t.Fatalf("a leader that may have a successor answers %+v", status)
+	}
+	c.until("it has a successor", func() bool { return c.leader("a") != nil && c.leader("a") != deposed })
+	tx.rule(c.leader("a"), sequence.Verdict{Commit: commit, Unsure: true})
+	c.heal()
+	c.expectEnd("az", commit)
 }

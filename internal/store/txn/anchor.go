@@ -116,11 +116,11 @@ func (a *Anchor) Others() []ID {
 	return others
 }
 
-// Conclude ends a part that has been stamped or decided. Its reply is for the part's client.
+// Conclude ends a part that has been stamped or decided, or is refusing. Its reply is for the part's client.
 func Conclude(a *Anchor) Command {
 	return Command{Kind: Continues, Start: a.lock.holder.Start, Keys: [][]byte{a.lock.Key}, Eval: func(r *Range) Outcome {
 		h := a.lock.holder
-		if h == nil || h.table != r.Table || a.Sealed() && !h.decided {
+		if h == nil || h.table != r.Table || a.Sealed() && !h.decided && a.stance != Refusing {
 			return Outcome{Err: ErrInDoubt}
 		}
 		locks, commit := r.oldest(h), max(a.lift, h.commit)
@@ -197,8 +197,8 @@ func (r *Range) pushAnchor(p Push) Pushed {
 			return Pushed{Status: Status{MinCommit: r.lowestStamp(h), Decided: h.minCommit == timestamp.Max}}
 		case l.releasing && !h.decided: // Its stamp is in flight.
 			return Pushed{Status: undecided}
-		case l.anchor.logged && !h.decided && l.anchor.stance != Unwilling:
-			return Pushed{Status: Status{MinCommit: noBound, Willing: l.anchor.stance == Willing}}
+		case l.anchor.logged && !h.decided:
+			return Pushed{Status: Status{MinCommit: noBound, Willing: l.anchor.stance == Willing && !l.anchor.First()}}
 		}
 		return Pushed{Status: disowned, Seal: l.anchor}
 	}

@@ -1,6 +1,10 @@
 package txn
 
-import "github.com/rangefeed/rangefeed/internal/timestamp"
+import (
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
 
 // This file has what is special about logged parts. Any leader may commit one on the word of the log of
 // decisions, and not only the leader that voted. So to seal it does not show that it will not commit.
@@ -12,11 +16,17 @@ type Stance uint8
 const (
 	// Undecided is any logged anchor that has taken no stance. It will end by itself, or take one.
 	Undecided Stance = iota
-	// Willing has a stamp from the log, and commits if all other anchors are willing too.
+	// Willing polls the other anchors. The first of them all decides, and the others end as it has.
+	// Each restore of control may change the log's word, so two anchors that went by their own could differ.
 	Willing
-	// Unwilling commits only if another anchor has.
-	Unwilling
+	// Refusing is the first anchor once it has chosen to roll back. Its successor may choose otherwise until that is replicated.
+	Refusing
 )
+
+// First reports whether the anchor is the lowest of its transaction.
+func (a *Anchor) First() bool {
+	return !slices.ContainsFunc(a.Others(), func(other ID) bool { return other.Primary < a.lock.holder.Primary })
+}
 
 // Logged reports whether the part's transaction is.
 func (a *Anchor) Logged() bool { return a.logged }
