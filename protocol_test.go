@@ -89,16 +89,17 @@ var ofClients = []string{
 // early are in use at version 3 as well, where the release before keeps or ignores them. Each records or guards an event
 // that cannot be made known later. Its row says what would go wrong without it, even after the upgrade was finalized.
 var early = map[string]string{
-	"ArchiveCarried.deleted":   "see SinksRecord.deleted",
-	"Forgotten.given_up_until": "nothing ends the refusals in a cluster that a release without ids has restored",
-	"OracleRecord.counted":     "after accept-copy, every earlier position is refused",
-	"Loss.of_copy":             "after accept-copy, a capture node replays commits that the stores lack",
-	"PeerStats.needed":         "a commit passes for settled although an accepted copy of a store may lack it",
-	"JoinRequest.zone":         "a store that was given its zone in the restart for the upgrade would need another restart",
-	"StoreInfo.zone":           "see JoinRequest.zone",
-	"CaptureInfo.zone":         "see JoinRequest.zone",
-	"SinkReport.discards":      "a restored ledger is accepted with other discards than it had",
-	"SinksRecord.deleted":      "a restored ledger whose name was deleted is accepted without its discards",
+	"ArchiveCarried.deleted":           "see SinksRecord.deleted",
+	"Forgotten.given_up_until":         "nothing ends the refusals in a cluster that a release without ids has restored",
+	"OracleRecord.decision_log_chosen": "a large cluster switches the log of decisions on when its upgrade is finalized, against its operator's word",
+	"OracleRecord.counted":             "after accept-copy, every earlier position is refused",
+	"Loss.of_copy":                     "after accept-copy, a capture node replays commits that the stores lack",
+	"PeerStats.needed":                 "a commit passes for settled although an accepted copy of a store may lack it",
+	"JoinRequest.zone":                 "a store that was given its zone in the restart for the upgrade would need another restart",
+	"StoreInfo.zone":                   "see JoinRequest.zone",
+	"CaptureInfo.zone":                 "see JoinRequest.zone",
+	"SinkReport.discards":              "a restored ledger is accepted with other discards than it had",
+	"SinksRecord.deleted":              "a restored ledger whose name was deleted is accepted without its discards",
 
 	"StoreRecord.history_horizon":    "a store that has a horizon from its leader, and has yet to hear of version 4, collects spared keys",
 	"SnapshotHeader.history_horizon": "see StoreRecord.history_horizon",

@@ -7,7 +7,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 )
 
-// A LogMode is a mode of the log of decisions: "off", "shadow" or "on".
+// A LogMode is a mode of the log of decisions: "auto", "off", "shadow" or "on".
 type LogMode = adminapi.LogMode
 
 // SetDecisionLog switches the log of decisions for the whole cluster. Transactions that begin a second later follow the new mode.

@@ -30,7 +30,7 @@ Sizes:
   --capture-hosts N      (one for each shard)
   --capture-disk SIZE    for each capture node (3GiB)
   --capture-memory SIZE  for each capture node (its default)
-  --decision-log MODE    off, shadow or on (that of a new cluster)
+  --decision-log MODE    auto, off, shadow or on (auto, which is on from 32 stores)
   --consumer-hosts N     that the three consumers share (one for each shard, and at most 3)
   --partitions N         processes into which each consumer is divided (1)
   --commit PROTOCOL      sequenced or two-phase (as the cluster tells its writers)

@@ -44,6 +44,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sequenced-at-size](sequenced-at-size.md): 400 and 1,000 stores on separate machines, three bugs that they found, and an overload that is still open.
 - [the-log-of-decisions](the-log-of-decisions.md): how control keeps its stamps through failovers, old disks and a rebuild, and what that costs the oracle.
 - [the-logs-queue](the-logs-queue.md): why a batch took 134 ms to become durable on separate machines, and why the peers now send the batches to capture.
+- [the-logs-default](the-logs-default.md): what the log gains and costs on real machines, and why it is on from 32 stores.
 - [guards](guards.md): why two-phase commits pay nothing for the log of decisions while it is off, and the rules that its model added.
 - [where-the-time-goes](where-the-time-goes.md): the full load on 400 stores, step by step, beside what the hardware allows.
 - [tracing-the-tail](tracing-the-tail.md): what each checkpoint waited for, a store that capture misses, and what keeps a large cluster busy.

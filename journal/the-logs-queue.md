@@ -55,7 +55,39 @@ The limit doubles with each change, since it may be the follower's own link that
 A batch of under about 300 commits still comes from the oracle itself, so a small cluster has no further hop and no further messages.
 The copies now also have connections of their own. We could not measure a gain from that, but a round should not wait behind the megabytes of a node that catches up.
 
-## Does the log pay on real machines?
+## A starved oracle
 
-**The question.** Stalls on one machine said that the log cuts the lag a hundredfold, but real shared machines are slow rather than stalled. From what size does it pay there?
-Forty-eight real stores on shared VMs, and then twelve, with the log on and off in turn, are the least that can say.
+With the link cured, the next limit was the one goroutine that counts the votes. Beside twelve busy loops on eight cores, a thread gets a quarter to a third of a core. That goroutine needed half of one,
+so it was busy for 96% of the time, and the stores' messages waited 300 ms for it. These runs are of the same benchmark, once each, with the busy loops on all three control nodes.
+
+| Build | Stolen | The oracle's cores | Vote to stamp, p50 / p99 | Stamped, of 250,000 a second |
+|---|---|---|---|---|
+| Before | 5% | 1.44 | 1,999 / 5,505 ms | 218,000 |
+| Before, with CUBIC | 7% | 1.40 | 795 / 2,048 | 239,000 |
+| The peers relay. Ballots and messages are reused, and the tally sleeps 2 ms between its turns | 6% | 1.28 | 457 / 815 | All |
+| The same on three threads | 5% | 0.97 | 971 / 2,621 | 238,000 |
+| A transaction also leaves its ballot as soon as it has all votes | 13% | 1.23 | 373 / 1,188 | 248,000 |
+| The same with the log off | 9% | 1.33 | 66 / 424 | All |
+
+| Change | What it gains by itself |
+|---|---|
+| Reusing ballots | Nothing in `BenchmarkTally` (1,632 and 1,615 ns a commit), whose ballots are cold either way. With the reused messages and the sleep, the goroutine went from 0.50 to 0.38 cores on the VMs |
+| Leaving the ballot at once, so that the next vote reuses it while it is in the cache | 955 to 745 ns a commit, twice each on a crowded machine |
+| Three threads in place of eight | 2.6 to 2.1 cores on a calm machine, at the same latency. But each thread gets only its own share beside busy loops, so a starved oracle was twice as slow. Not taken |
+
+**The oracle's CPU is not halved.** It fell from 2.9 to about 2.55 cores. Counting votes is 15% of that. Nearly all the rest is spent on 70,000 small messages a second, each of which passes three goroutines in gRPC and takes a system call or two.
+
+## The office moves
+
+When only the oracle's machine is slow, the cheapest cure is another machine. But a starved oracle once [made way for a node that was no better off](collapses.md), five times over. So it needs a measure that its own load does not change.
+
+| Measure | Why or why not |
+|---|---|
+| How late timers are | In the run at size it was 1.2 ms on a machine that lost 40%, and 3 ms once that had the office. The office changes it more than the machine does |
+| Stolen time | It misses other programs on the same machine |
+| **The cores that the node uses, plus those that are idle** | Chosen. It would have been 3.5 on that slow machine, and 6.2 on the best peer. Nodes that share a machine, or are all starved, show no gain |
+| **The round trip to its nearer peer, against that between the two others** | Chosen, for a slow link. It is ignored while the oracle is strained, since its own load then makes it seem remote |
+
+The oracle moves for cores only if counting votes takes 60% of its time, and a peer could have half as many again. It moves for its link from 50 ms and four times the peers' own.
+Either must last for 4 s, and a node does it once in two minutes at most. On the VMs, an oracle beside twelve busy loops moved after 6 s, and none moved when all three were starved.
+A limit on a container's CPU does not show in that measure, so such an oracle stays.

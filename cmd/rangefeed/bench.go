@@ -117,7 +117,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.IntVar(&cfg.Local.Captures, "captures", cfg.Local.Captures, "its capture nodes; 0 also means no consumers")
 	f.IntVar(&cfg.Local.Shards, "shards", 1, "shards that they divide the keys into")
 	f.Var((*byteSize)(&cfg.HeldBytes), "held", "old rows to put on each of its stores before the run")
-	f.Var(&cfg.Local.DecisionLog, "decision-log", "its log of decisions: off, shadow or on (default: that of a new cluster)")
+	f.Var(&cfg.Local.DecisionLog, "decision-log", "its log of decisions: auto, off, shadow or on (default: that of a new cluster)")
 	f.Var(&cfg.Stalls, "stalls", stallsUsage)
 	f.BoolVar(&cfg.Local.TLS, "tls", false, "run the local cluster with mutual TLS")
 	f.StringVar(&cfg.PreviousBinary, "previous-binary", "", "start the local nodes with the release in this `FILE`, for rolling-upgrade")

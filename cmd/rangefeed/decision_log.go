@@ -14,11 +14,13 @@ func init() { register(newDecisionLog) }
 
 func newDecisionLog() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "decision-log [off|shadow|on]",
+		Use:   "decision-log [auto|off|shadow|on]",
 		Short: "Show or switch the log of decisions, which keeps slow stores from delaying the checkpoint",
 		Long: `With the log on, control syncs each commit timestamp of a sequenced commit before it gives it out,
 and the checkpoint no longer waits for the slowest store. In shadow, all of that runs and is
-checked, but the checkpoint waits as it does with the log off. You can switch at any time.`,
+checked, but the checkpoint waits as it does with the log off. You can switch at any time.
+
+Until you choose a mode, and after auto, the log is on from 32 stores and off again below 24.`,
 		Example: `  rangefeed decision-log           # show the mode
   rangefeed decision-log shadow`,
 		Args: cobra.MaximumNArgs(1),
@@ -62,6 +64,11 @@ func describeLogMode(log adminapi.DecisionLog) string {
 		mode = "in shadow"
 	case adminapi.LogOn:
 		mode = "on"
+	case adminapi.LogAuto:
+		mode = "on or off by the number of stores"
+	}
+	if log.Auto {
+		mode += " because of the number of stores"
 	}
 	if log.Suspended {
 		mode += ", but suspended until all ranges work again"

@@ -19,14 +19,17 @@ var (
 )
 
 func (s *server) newBeats() *beat.Hub {
-	return beat.NewHub(beat.Config{Take: s.takeBeat, Stores: func() (count int) {
-		for _, store := range s.roster.Local().Stores {
-			if store.Info.Reachable() {
-				count++
-			}
+	return beat.NewHub(beat.Config{Take: s.takeBeat, Stores: s.countStores})
+}
+
+// countStores includes those that are down.
+func (s *server) countStores() (count int) {
+	for _, store := range s.roster.Local().Stores {
+		if store.Info.Reachable() {
+			count++
 		}
-		return count
-	}})
+	}
+	return count
 }
 
 // takeBeat implements [beat.Config.Take]. No other node than the oracle's sees all of the demand.

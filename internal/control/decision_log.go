@@ -92,9 +92,29 @@ func (s *server) decisionLogFor(v version.Cluster) *pb.DecisionLog {
 	return s.oracle.DecisionLog()
 }
 
+func (s *server) mayLog() bool { return s.roster.Local().ClusterVersion >= uint32(version.Fourth) }
+
+// storesToLog returns the number of stores that the log follows in the mode auto. It is 0 while the cluster's version has no log.
+func (s *server) storesToLog() int {
+	if !s.mayLog() {
+		return 0
+	}
+	return s.countStores()
+}
+
+func (s *server) fitDecisionLog(ctx context.Context) error {
+	if !s.mayLog() { // This node may only be late to hear of it.
+		return nil
+	}
+	return s.oracle.FitDecisionLog(ctx, s.countStores())
+}
+
 func (s *server) describeDecisionLog() adminapi.DecisionLog {
 	setting := s.oracle.DecisionLog()
-	return adminapi.DecisionLog{Mode: adminapi.LogMode(setting.GetMode().Name()), Suspended: decisions.Suspended(setting), Bytes: s.oracle.Decisions().Bytes()}
+	return adminapi.DecisionLog{
+		Mode: adminapi.LogMode(setting.GetMode().Name()), Auto: !s.oracle.DecisionLogChosen(),
+		Suspended: decisions.Suspended(setting), Bytes: s.oracle.Decisions().Bytes(),
+	}
 }
 
 func (s *server) postDecisionLog(w http.ResponseWriter, r *http.Request) error {
@@ -102,7 +122,7 @@ func (s *server) postDecisionLog(w http.ResponseWriter, r *http.Request) error {
 	p.Require("mode")
 	var mode adminapi.LogMode
 	if name, given := p.String("mode"); given && mode.Set(name) != nil {
-		p.Fail(`"mode" must be "off", "shadow" or "on"`)
+		p.Fail(`"mode" must be "auto", "off", "shadow" or "on"`)
 	}
 	if err := p.Err(); err != nil {
 		return err
@@ -115,8 +135,11 @@ func (s *server) postDecisionLog(w http.ResponseWriter, r *http.Request) error {
 	if err := s.serving(); err != nil {
 		return answer(w, nil, err)
 	}
-	if mode != adminapi.LogOff && s.roster.Local().ClusterVersion < uint32(version.Fourth) {
+	if mode == adminapi.LogAuto {
+		return answer(w, struct{}{}, s.oracle.ChooseDecisionLog(ctx, nil, s.storesToLog()))
+	}
+	if mode != adminapi.LogOff && !s.mayLog() {
 		return httpapi.Conflict("the log of decisions needs cluster version %d: start the stores of a new cluster first, or finish the upgrade with `rangefeed upgrade finalize`", version.Fourth)
 	}
-	return answer(w, struct{}{}, s.oracle.SwitchDecisionLog(ctx, pb.DecisionLogMode(string(mode))))
+	return answer(w, struct{}{}, s.oracle.ChooseDecisionLog(ctx, new(pb.DecisionLogMode(string(mode))), 0))
 }

@@ -247,3 +247,30 @@ func TestALargeBatchReachesCaptureWithItsTags(t *testing.T) {
 		return len(answers) == count && !slices.ContainsFunc(answers, func(a sequence.Answer) bool { return tagged[m.Votes[a.Ticket].Tag()] != a.Commit })
 	})
 }
+
+func TestTheLogFollowsTheNumberOfStoresUntilAModeIsChosen(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{})
+	stores, admin := c.Stores(), c.Admin()
+	expect := func(mode adminapi.LogMode, auto bool) {
+		t.Helper()
+		if log := c.Nodes[0].Status().DecisionLog; log.Mode != mode || log.Auto != auto {
+			t.Fatalf("the log is %+v", log)
+		}
+	}
+	stores.Add(31, 4)
+	check(t, admin.SetDecisionLog(bounded(t), adminapi.LogAuto))
+	expect(adminapi.LogOff, true)
+	last := stores.AddTo("r0")
+	controltest.Eventually(t, func() error {
+		if view, _ := last.Link.View(); view.DecisionLog.GetMode().Name() != "on" {
+			return errors.New("the 32nd store has not heard that the log is on")
+		}
+		return nil
+	})
+	expect(adminapi.LogOn, true)
+	check(t, admin.SetDecisionLog(bounded(t), adminapi.LogOff))
+	expect(adminapi.LogOff, false)
+	check(t, admin.SetDecisionLog(bounded(t), adminapi.LogAuto))
+	expect(adminapi.LogOn, true)
+}

@@ -19,8 +19,8 @@ The scenario does not always show the bug: one run of the old nodes had a lag of
 
 **Rejected.** A lease that runs from the answer would let a node send what it had learned long after the question. A longer lease would delay every store after a restart of the cluster, and only move the cliff.
 
-**Still open.** The oracle could make way when its round trips to both peers are far longer than theirs to each other.
-We did not build that, since an oracle that is short of cores looks the same, and [changing that one](../collapses.md) makes things worse. It does make way if most stores of its zone are slow too.
-A feed in key order still gets one answer for each batch while a range of its keys has no quorum and control is slow as well.
+The oracle now also [makes way](../the-logs-queue.md#the-office-moves) when only its own link is slow.
+
+**Still open.** A feed in key order still gets one answer for each batch while a range of its keys has no quorum and control is slow as well.
 
 **Tests.** `TestASlowControlCostsAFeedNoMoreThanItsDelay`, `TestAFeedOfASlowControlSendsOnlyWhatItsNodeHadDuringALease` and `TestAReplayOfASlowControlStopsALeaseAfterTheLastAnswer`.

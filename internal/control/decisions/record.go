@@ -18,7 +18,22 @@ const (
 	DefaultMaxBytes = 512 << 20
 	// Transactions that began before the log was switched on have so long to be stamped. Later they are dropped once.
 	switchGrace = time.Second
+	// Unless an operator has chosen its mode, the log is on from autoOnStores, and off again below autoOffStores.
+	// Among so many, some store on shared machines is nearly always late. See journal/the-logs-default.md.
+	autoOnStores, autoOffStores = 32, 24
 )
+
+// AutoMode returns the mode that the log should have among so many stores.
+func AutoMode(r *pb.OracleRecord, stores int) pb.DecisionLog_Mode {
+	switch mode := r.DecisionLog.GetMode(); {
+	case r.DecisionLogChosen:
+		return mode
+	case r.Lineage.GetFilling():
+	case stores >= autoOnStores, stores >= autoOffStores && mode != pb.DecisionLog_MODE_OFF:
+		return pb.DecisionLog_MODE_ON
+	}
+	return pb.DecisionLog_MODE_OFF
+}
 
 // Switch sets the mode. Any node may do so.
 func Switch(r *pb.OracleRecord, mode pb.DecisionLog_Mode, id uint64) {
