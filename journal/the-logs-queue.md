@@ -57,7 +57,7 @@ The copies now also have connections of their own. We could not measure a gain f
 
 ## A starved oracle
 
-With the link cured, the next limit was the one goroutine that counts the votes. Beside twelve busy loops on eight cores, a thread gets a quarter to a third of a core. That goroutine needed half of one,
+With the link cured, the next limit was the one goroutine that counts the votes. Beside twelve busy loops on eight cores, a thread gets a quarter to a third of a core. That goroutine needed 0.4 to 0.5,
 so it was busy for 96% of the time, and the stores' messages waited 300 ms for it. These runs are of the same benchmark, once each, with the busy loops on all three control nodes.
 
 | Build | Stolen | The oracle's cores | Vote to stamp, p50 / p99 | Stamped, of 250,000 a second |
