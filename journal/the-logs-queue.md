@@ -30,7 +30,12 @@ Each row is one run. The oracle's machine and its stolen time differ from run to
 | The peers relay | 7% | 24 | 9.9 | 48 / 82 | 15 / 43 |
 | **Before, with control's links capped at 60 MB/s** | 2% | 74, before the cap | **580** | **860 / 1,581** | **680 / 1,442** |
 | **The peers relay, with the same cap** | 4% | 24 | **14** | **54 / 88** | **23 / 42** |
+| Before, on other machines, twice | 4%, 14% | 68 | 8.0, 13 | 47 / 86, 54 / 108 | 15 / 28, 19 / 51 |
+| The final build, in turn with those | 3%, 29% | 24 | 8.5, 20 | 47 / 83, 62 / 184 | 13 / 32, 23 / 99 |
+| The final build, with one peer stopped for 300 ms in every 900 | 8% | 24 | 11 | 50 / 87 | 16 / 32 to 64, and none missed |
+| The final build, with one follower's link at half of what it needs | 12% | 24 | 12 | 50 / 89 | 16 / 45 for another follower |
 
+Of the 47 ms from a vote to its stamp, about 35 are our own pacing of the stores' messages, and the log adds 8.
 So a calm machine with few peers does not show the 134 ms. A link as narrow as the slow machine's does, with the oracle's own sync still at 2.3 ms.
 
 **Our wrong guesses.** We suspected BBR, whose window was only about twenty packets, but the senders were never short of it. We also took control's late timers for a lock or the collector.
@@ -75,7 +80,9 @@ so it was busy for 96% of the time, and the stores' messages waited 300 ms for i
 | Leaving the ballot at once, so that the next vote reuses it while it is in the cache | 955 to 745 ns a commit, twice each on a crowded machine |
 | Three threads in place of eight | 2.6 to 2.1 cores on a calm machine, at the same latency. But each thread gets only its own share beside busy loops, so a starved oracle was twice as slow. Not taken |
 
-**The oracle's CPU is not halved.** It fell from 2.9 to about 2.55 cores. Counting votes is 15% of that. Nearly all the rest is spent on 70,000 small messages a second, each of which passes three goroutines in gRPC and takes a system call or two.
+**The oracle's CPU is not halved.** On calm machines it was 2.3 to 3.0 cores before, and is 2.2 to 2.6 now. Counting votes takes a fifth of one core, and took about half.
+Keeping rounds 4 ms apart gave 2.1 and 2.2 cores on two calmer machines, which we could not tell from the machines' differences, so we left it out. Nearly all the rest is spent on 70,000 small messages a second, each of which passes three goroutines in gRPC and takes a system call or two.
+The next step would be a connection of its own for each session, which a few goroutines poll and write, as the stores do for their peers. From the profile we estimate that at a third of the CPU. It is not built.
 
 ## The office moves
 
