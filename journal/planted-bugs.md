@@ -5,7 +5,7 @@ A new bug needs a row here, and a test checks that it has one.
 
 ## The last run
 
-**Each of the 311 was caught:** those of [a horizon for each span](a-horizon-for-each-span.md), those of [a sink's workers](#a-sinks-workers), those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
+**Each of the 313 was caught:** those of [a horizon for each span](a-horizon-for-each-span.md), those of [a sink's workers](#a-sinks-workers), those of [the log of decisions](#the-log-of-decisions), the three of `store accept-copy` from `copy-keeps-settled` on, those of [discards](#discards), `parked-misses-writes`, those of [parting](#parting) and of [sequenced commits](#sequenced-commits) and the three named `steady-` and the eight of [beats and rests](quiet-cluster.md) when they were added, and the others at `9b31a07`, with 100 seeds. `make mutants` itself, with its 2,000, has not been run whole on this code.
 
 - The same program ran with `-seeds 100`, on a few bugs at a time, after [two faults of its own](bugs/the-planter-of-bugs-misread-its-tests.md) had been fixed.
   The seeds and all the tests concerned passed with no bug planted.
@@ -366,10 +366,12 @@ Those faults then replaced the oracle so often that the gaps hid the guards' bug
 | `bridge-omits-batches` | A bridge has every batch that capture has missed | not in 150 | `TestABridgeSpansOnlyWhatWasComplete` |
 | `mixed-votes-stamped` | A transaction whose parts differ in being logged is dropped (`MixedVotesAreDropped`) | 100 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
 | `sealed-part-skips-log` | A logged part that is sealed asks the log (`SealedPartAsksLog`) | 1 (a stamp is false) | `TestASealedLoggedPartWaitsForTheLogAndThenNeedsNoOtherAnchor` |
-| `unwilling-ignores-willing` | A part does not roll back while another is willing (`UnwillingAwaitsWilling`) | not in 150 | `TestAnUnwillingPartDoesNotRollBackWhileAnotherIsWilling` |
-| `unsure-verdict-decides` | The log alone does not decide a transaction of an earlier timeline (`EarlierVerdictIsUnsure`) | not in 150 | `TestPartsEndAlikeWhenTheLogIsUnsure` |
+| `refusal-told-early` | The first anchor tells of its rollback only once it is replicated (`RefusalIsToldAfterRaft`) | not in 150 | `TestAnUnsureRefusalIsNotToldBeforeItIsReplicated` |
 | `unsure-stamp-ignored` | An unsure stamp stands if every anchor is still locked (`UnsureStampIsHonoured`) | 14 (a stamp is false) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
-| `anchor-without-verdict-refuses` | A logged anchor that has no verdict says to ask again (`AnchorWithoutVerdictDefers`) | 74 (a stamp is false) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
+| `unsure-stamp-needs-none` | An unsure stamp falls if any anchor has rolled back (`UnsureStampNeedsAll`) | not in 150 | `TestPartsEndAlikeWhenTheLogIsUnsure` |
+| `unsure-verdict-decides` | The log alone does not decide a transaction of an earlier timeline (`EarlierVerdictIsUnsure`) | 20 (complete) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
+| `anchor-without-verdict-refuses` | A logged anchor that has no verdict says to ask again (`AnchorWithoutVerdictDefers`) | 42 (a stamp is false) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
+| `first-anchor-is-willing` | With unsure verdicts, no part ends before the first anchor has (`FirstAnchorDecides`) | 134 (an assertion) | `TestPartsEndAlikeWhenTheLogIsUnsure` |
 
 ## The join
 
