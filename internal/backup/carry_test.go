@@ -60,7 +60,7 @@ func TestASwitchoverWaitsForAnyLoadOfAnEarlierReleasesSink(t *testing.T) {
 }
 
 func TestASwitchoverWaitsForAnEarlierReleasesSinkThatStoppedAmidItsLoad(t *testing.T) {
-	if knownbug.Expected(t, "A switchover does not wait for a sink of `d2c6d7c4` that has stopped amid its load", "the switchover goes ahead") {
+	if knownbug.Expected(t, "A switchover does not wait for an old release's sink that has stopped amid its load", "the switchover goes ahead") {
 		return
 	}
 	if !waitsForEarlierSink(pb.SinkStopped) {
