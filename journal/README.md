@@ -38,6 +38,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sequenced-commits](sequenced-commits.md): a commit protocol whose locks hold no watermark, its rules and model, and how blind writes share a hot key.
 - [the-default-commit-protocol](the-default-commit-protocol.md): which protocol is the default and why; sessions, `kv.Connect` and the ids of `/v1/txn`.
 - [python-and-java-writers](python-and-java-writers.md): moving both to the commit call, with timings, and the Java module's design.
+- [a-flink-source](a-flink-source.md): a place in Flink's state, the checkpoint as its watermark, and why the partitions are fixed.
 - [store-cpu](store-cpu.md): what a commit costs a store, where the tail of the lag came from, and what limits the peak.
 - [peak](peak.md): what sequenced commits cost, why whole minutes at 50,000 a second failed, and what limits the peak now.
 - [limiting-to-what-is-carried](limiting-to-what-is-carried.md): why sequenced commits have twice the window, and a limiter that was not kept.
