@@ -53,6 +53,8 @@ type process struct {
 
 	pausing sync.Mutex
 	paused  bool
+	// exitedAt may be read once exited is closed.
+	exitedAt time.Time
 }
 
 func (p *process) running() bool {
@@ -159,6 +161,7 @@ func (n *Node) Start() error {
 		started <- err
 		if err == nil {
 			_ = cmd.Wait() // Crashed reports the exit status.
+			p.exitedAt = time.Now()
 		}
 	}()
 	if err := <-started; err != nil {
@@ -227,6 +230,14 @@ func (n *Node) Crashed() error {
 		return nil
 	}
 	return fmt.Errorf("%s ended by itself (%s); %s ends with:\n%s", n.Name, p.cmd.ProcessState, n.Log, n.lastWords())
+}
+
+// ExitedAt returns when the node's latest process ended, or zero if it has not.
+func (n *Node) ExitedAt() time.Time {
+	if p := n.current(); p != nil && !p.running() {
+		return p.exitedAt
+	}
+	return time.Time{}
 }
 
 // brokenPromise looks in a capture node's log, which outlasts its restarts and the loss of its directory.

@@ -169,7 +169,7 @@ func (in *injector) revive() (err error) {
 }
 
 func (in *injector) noteCrash(v *victim) {
-	if err := v.Crashed(); err != nil && time.Now().After(v.mayExitUntil.Add(2*watchEvery)) {
+	if err := v.Crashed(); err != nil && v.ExitedAt().After(v.mayExitUntil.Add(2*watchEvery)) {
 		in.Exited(err)
 	}
 }
