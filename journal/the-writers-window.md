@@ -32,8 +32,9 @@ These are single runs on five cores of a crowded machine, with twelve writer pro
 
 On a quiet machine one more run of HTTP at twice the peak carried all that was offered, with the node's core three quarters busy.
 
-**The HTTP case with a full core is open.** Each request that waits is a connection. Callers then dial thousands more, the node reaches its limit on open files, and accepting and closing takes its core. A dump showed 3,260 connections
-in the kernel's backlog and 2,500 that had yet to say anything. Refusing requests that had stood in the node's own line for 250 ms (`gateway/backlog.go`) did not cure it. Next would be to count the wait in the kernel's backlog too, and to refuse before parsing, which is a sixth of the node's CPU.
+The HTTP case with a full core has [an entry of its own](refusing-http-cheaply.md).
+
+Python and Java were later offered three times their peak over narrow links, once each on the crowded machine. Callers were told of 102% and 99% of the peak within their 3 s, and both were calm again after 2 to 3 s.
 
 ## What was wrong at first
 
