@@ -114,9 +114,9 @@ My first version of the capture nodes' offers had added whole names to the strea
 | To each control node | 37 to 42 | Under 32 |
 | The log's part of the oracle's traffic, with twelve capture nodes in mode `on` (computed) | 130 MB/s | 62 MB/s |
 
-A serial is now written as its distance from the same store's last in the batch, and the stores' messages go before capture's. **This has not been timed on separate machines.** If it is not enough, there are two further steps.
+A serial is now written as its distance from the same store's last in the batch, and the stores' messages go before capture's. That was not enough. We saw two further steps, and [later took the first](the-logs-queue.md).
 
-| Option | Gain | Why not yet |
+| Option | Gain | The difficulty |
 |---|---|---|
 | The other two control nodes serve capture | The oracle sends 16 MB/s, however many capture nodes there are | A stall of either then reaches the checkpoint, unless capture can change its source without a gap |
 | The stores send a part's tag with the part, and only to the shards that it touches | Halves the stream in mode `on` | It changes the join's busiest path |

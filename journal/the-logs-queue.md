@@ -81,7 +81,7 @@ so it was busy for 96% of the time, and the stores' messages waited 300 ms for i
 | Three threads in place of eight | 2.6 to 2.1 cores on a calm machine, at the same latency. But each thread gets only its own share beside busy loops, so a starved oracle was twice as slow. Not taken |
 
 **The oracle's CPU is not halved.** On calm machines it was 2.3 to 3.0 cores before, and is 2.2 to 2.6 now. Counting votes takes a fifth of one core, and took about half.
-Keeping rounds 4 ms apart gave 2.1 and 2.2 cores on two calmer machines, which we could not tell from the machines' differences, so we left it out. Nearly all the rest is spent on 70,000 small messages a second, each of which passes three goroutines in gRPC and takes a system call or two.
+[Keeping rounds 4 ms apart](the-logs-queue-rounds.patch) gave 2.1 and 2.2 cores on two calmer machines, which we could not tell from the machines' differences, so we left it out. Nearly all the rest is spent on 70,000 small messages a second, each of which passes three goroutines in gRPC and takes a system call or two.
 The next step would be a connection of its own for each session, which a few goroutines poll and write, as the stores do for their peers. From the profile we estimate that at a third of the CPU. It is not built.
 
 ## The office moves

@@ -70,7 +70,7 @@ That store kept all its 381 leaders for 55 s before control called it slow. Anot
 
 **Our wrong guess** was that machines stand still for 30 ms at the median and 300 at p99. Over all stores a timer was 8 ms late at p99, and 33 ms at p99.9. Stolen time comes in slices of a few milliseconds, and acts like a slower processor.
 Stopping and continuing processes therefore imitates the wrong thing. It matters for the cure: a stall is over before anything can be moved, but a store that is slow for a minute can be relieved.
-Control's nodes were late by 180 to 240 ms at p99.9, on calm machines too, so that is their own doing.
+Control's nodes were late by 180 to 240 ms at p99.9, on calm machines too. We took that for their own doing, but it is [one or two samples](the-logs-queue.md#how-we-knew).
 
 ## Pushing it
 
@@ -121,7 +121,7 @@ Our guess above, that moving leaders would be the cheap cure, was wrong.
 
 **The log of decisions is right at this size, and too slow.** The join never differed from the stores, in shadow or on. But a batch took 134 ms on average to become durable while the oracle had a good machine.
 The oracle then moved to a machine that lost 35% of its time, beside one that lost 50%, and a batch took 820 ms. Every commit waits for that, so the median rose to a second. The join waited for the log 88% of the time, and for parts 8%.
-A sync takes these machines 1.3 ms and a round trip 2 ms, so that time is spent in queues. We have not found which. **That is what stands in the way of 250 ms,** and the log stays off until it is found.
+A sync takes these machines 1.3 ms and a round trip 2 ms, so that time is spent in queues. It was [the way out of the oracle's machine](the-logs-queue.md), behind the batches for capture.
 
 **The loss of a zone is still untried at this size.** Each host asked by itself which zone had the oracle, and those that got no answer in time killed the wrong one. So 128 stores of one zone died, and 8 of another.
 About 5,900 ranges had no quorum, and the checkpoint rightly stood still. All other ranges had leaders within five seconds, and 226,000 commits a second went on. One host now chooses the zone for all.
