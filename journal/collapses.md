@@ -99,5 +99,5 @@ That is fixed. We do not know that it was the cause.
 ## What is open
 
 - The oracle sheds by the delays that stores report, even if load is not their cause. Under injected stalls on 48 stores, its limit stayed at the floor.
-- An oracle behind a slow link of its own stays in office, and [feeds then nearly stopped](bugs/feeds-crawl-while-control-answers-slowly.md), which has since been cured.
+- An oracle behind a slow link of its own stayed in office, and [feeds then nearly stopped](bugs/feeds-crawl-while-control-answers-slowly.md). Both have since been [cured](the-logs-queue.md#the-office-moves).
 - The oracle's CPU has hardly fallen. It took 2.6 to 3.0 cores before, and about 2.7 in the third run. Collection fell from 29% of it to 12%, but the rest is spread thinly over some 90,000 messages a second.
