@@ -26,7 +26,7 @@ Most commands are killed one to three times, and then run again as their pages s
 | | 13: one history | Positions from another cluster, and from both sides of each restore and promotion |
 | | A rack is one failure | Every sample of the ranges spans three racks. A rack's disks are destroyed after a long cut |
 | | Digests, audits, filters, previous values, reads and snapshot isolation | Each is compared with the truth |
-| [The commit call](../docs/commit-call.md) | Parts agree, both protocols share keys, a lost answer can be resolved, and no lock is left | Every anchor is asked for the outcome. HTTP ids and conditions are checked too |
+| [The commit call](../internal/commitcall/doc.go) | Parts agree, both protocols share keys, a lost answer can be resolved, and no lock is left | Every anchor is asked for the outcome. HTTP ids and conditions are checked too |
 | [Failures](../docs/guarantees.md#what-each-failure-does) | A store can restart beside a dead peer | Two stores crash in turn, and the feed must go on before a third returns |
 | [Runbook](../docs/runbook.md) | What `ee6a5eae` stored opens whole, and its readers carry on | Its cluster is stopped or killed under load, and nodes are killed in their first start |
 | | A rolling upgrade can go back, and finalizing waits for every node | Permits amid cuts, from a build that poses as cluster version 1. The oracle dies during `finalize`. Old binaries must then refuse the directories |

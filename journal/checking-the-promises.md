@@ -11,7 +11,7 @@ In an earlier check, with one write taken out of the record on purpose, the bill
 ## The check of sequenced commits
 
 **The method.** The recorder and checker of [the check before](#the-check-after-the-fixes-for-broken-links) got nine kinds of writer, with 30 to 50% of their writes on twelve keys.
-They were `kv.DB` with sequenced, two-phase and blind commits, `kv.Open` and TiKV's own Go client with inserts, Python, Java, `POST /v1/txn`, and a new client of [the commit call](../docs/commit-call.md).
+They were `kv.DB` with sequenced, two-phase and blind commits, `kv.Open` and TiKV's own Go client with inserts, Python, Java, `POST /v1/txn`, and a new client of [the commit call](../internal/commitcall/doc.go).
 That client withholds, delays, repeats and cancels its parts, has some transactions aborted by an operator, and then asks every anchor for the outcome. A third of `kv.DB`'s commits had a short deadline, and resolved any lost answer.
 HTTP callers hung up early, and sent their ids again, at once and later. The checker also requires that parts agree, that an id has one answer, that conditions and inserts hold just before the commit,
 that every 409 has a cause, that `GET /v1/kv` is current, and that no lock is left. The last five runs also restored a backup that was taken during a flood of blind writes.

@@ -1,6 +1,6 @@
 # Guards, and the model of the log of decisions
 
-**Problem.** With [the log of decisions](../docs/decision-log.md), capture runs ahead of the frontier. Two-phase commits are not in that log, so capture must know where one may still come.
+**Problem.** With [the log of decisions](../docs/operating.md#keep-slow-stores-from-delaying-the-feed), capture runs ahead of the frontier. Two-phase commits are not in that log, so capture must know where one may still come.
 A *guard* tells it: a span in the log, with a stamp and a life. The design that this began from had three costs for TiKV's clients, which gain nothing from the log.
 
 - Guards could never stop, even with the log off, because a model had shown that a store which stops guarding lets capture pass an old lock. So every cluster would have paid for them from its upgrade on.

@@ -30,7 +30,7 @@ Each later one has its figures in its own file in [bugs/](bugs).
 - **Thousands of consumers that keep coming can stop a reader of a capture node with one core.** With 4,000, a reader over gRPC [went 8 to 10 s without a checkpoint](bugs/a-crowd-of-readers-held-the-checkpoint.md), until they left. Give the node more cores, and consumers certificates, which limit each one's connections.
 - **On crowded cores the largest transactions hold the checkpoint too long:** with a quarter of a core for each store it is [1.9 to 2.8 s](bugs/a-large-commit-wasted-a-starved-stores-time.md), where 3 are allowed. It was up to 4.2 s beside 500 small commits a second, and 4.7 s in [a later check](checking-the-promises.md#what-broke). Readers of whole feeds have waited 4.4 and 5.9 s with sixteen nodes on six and eight cores. Before the last fixes, ten of them waited for 15 s on two cores, so `make test` leaves that writer out. Also before those, with six nodes on four cores, the commit of all 239 MB in an attacked store held it [for 5.7 s](bugs/old-locks-kept-large-transactions-out.md), where 4.4 are allowed. Give each store a core, or lower `--max-txn-size`.
 - **A store whose reserve of locks is used up may not honour a primary's long time to live,** if a secondary got into that reserve by asking for under half a minute, and has outlived that. It takes 32,768 such locks or 32 MiB of them, and [the store's only other choice](bugs/a-store-evicted-before-it-had-to.md) is to refuse writers for an hour. An earlier secondary can count as such if its replica has since been moved or restarted. The abort is clean, and no stock client asks for such times.
-- **A reader with `order=key` can still stop while a range has no quorum.** Our clients wait for the checkpoint once they have 16 million changes above it to remember, or 2 million in Python; both figures can be raised. [They need those](bugs/a-dead-range-stopped-feeds-that-should-go-on.md) to hand out each change once. A feed also waits for the range if a [timeline](../docs/control.md#timelines) begins meanwhile, since that may have been a restore, and if the stuck ranges [cut its keys into over 1,024 spans](bugs/key-order-stopped-at-a-gap-or-a-megabyte.md).
+- **A reader with `order=key` can still stop while a range has no quorum.** Our clients wait for the checkpoint once they have 16 million changes above it to remember, or 2 million in Python; both figures can be raised. [They need those](bugs/a-dead-range-stopped-feeds-that-should-go-on.md) to hand out each change once. A feed also waits for the range if a [timeline](../internal/control/doc.go) begins meanwhile, since that may have been a restore, and if the stuck ranges [cut its keys into over 1,024 spans](bugs/key-order-stopped-at-a-gap-or-a-megabyte.md).
 - **Scans of collected garbage can keep a store's other scans waiting,** and its reads of over 64 keys. It takes 32 at once, on four connections. Other long scans give up their turn, but the engine [crosses garbage in one move](bugs/long-scans-starved-the-loop.md), which has taken up to 2 s. Reads of fewer keys, writes and the checkpoint go on.
 - **A capture node whose budgets are too small for a transaction keeps its readers waiting,** since it [serves each from the stores](bugs/a-cramped-capture-node-keeps-its-readers-waiting.md): with `--disk 8MiB` on two or three cores, 4 to 7 s for a value of 4 MiB, and over 45 s for 100 MB. Only half of the disk is for changes that wait, so 128 MiB can be too little for those too. The defaults are far larger.
 

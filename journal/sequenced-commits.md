@@ -2,7 +2,7 @@
 
 A sequenced commit takes four round trips in place of eleven, and its locks do not hold the checkpoint. This entry records
 the protocol, the trials of a prototype, what changed when the store was built, and the model in
-[`internal/lab/commitmodel`](../internal/lab/commitmodel). [The manual](../docs/sequenced-commits.md) describes the result.
+[`internal/lab/commitmodel`](../internal/lab/commitmodel). [The manual](../docs/writing.md#the-two-commit-protocols) describes the result.
 
 Both protocols stand behind one call, and the cluster tells writers which to use. Sequenced commits are the default only
 where they win on p99, in calm and through faults.

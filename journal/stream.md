@@ -1,7 +1,7 @@
 # The stream from store to capture
 
 The budget: 400 stores, 150,000 ranges and a watermark from each store every few tens of milliseconds, so
-nothing periodic may cost anything per range. [`docs/stream.md`](../docs/stream.md) describes the result. These are
+nothing periodic may cost anything per range. [`docs/stream.md`](../internal/store/publisher/doc.go) describes the result. These are
 the choices behind it. The alternatives here were rejected on paper, and were not built.
 
 **A span that follows a store has no timestamp of its own.** The usual span frontier forwards each span, which

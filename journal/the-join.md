@@ -5,7 +5,7 @@
 The checkpoint is a minimum over all leaders. On 48 stores that stall as shared machines do, lag p99 was 1,129 ms, and on 400 real ones it was 2,463 ms
 although nine stores in ten were within 47 ms of the newest. No tuning of the stores helps, because some store is always the last.
 
-The log of decisions makes the oracle's stamp the commit point. This entry is about the other end: how capture turns stamps into a checkpoint. [The manual](../docs/join.md) has the rules.
+The log of decisions makes the oracle's stamp the commit point. This entry is about the other end: how capture turns stamps into a checkpoint. [The manual](../internal/capture/join/doc.go) has the rules.
 A crude trial had shown the gain, and a review of that trial had found what made it unsafe.
 
 ## The risk that was timed first

@@ -3,7 +3,7 @@
 **Problem.** The checkpoint is a minimum over all leaders. On 400 stores of shared machines its lag was 888 ms at the median and 2,463 ms at p99, while nine stores in ten were within 47 ms of the newest watermark
 ([where-the-time-goes](where-the-time-goes.md)). A timestamp cannot be published while one slow store can still undo it. So the decision has to leave the stores.
 
-This entry is about control's side: the replicated log, and how a sealed part uses it. [The join](the-join.md) and [guards](guards.md) have their own. [The manual](../docs/decision-log.md) says what an operator sees.
+This entry is about control's side: the replicated log, and how a sealed part uses it. [The join](the-join.md) and [guards](guards.md) have their own. [The manual](../docs/operating.md#keep-slow-stores-from-delaying-the-feed) says what an operator sees.
 
 A first trial synced stamps on three nodes and never read them back. A review of that trial found that it tore transactions when the mode changed or disks were set back. What follows began from both.
 

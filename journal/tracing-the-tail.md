@@ -11,7 +11,7 @@
 | **A watermark carries the time that its store has spent on each step since the last** | Chosen. It needs no common clock, and costs about ten bytes |
 
 Capture charges the time between two checkpoints to the store whose frame ended it, and fills that time with the store's steps from the last backwards.
-If the frames were further apart than the store's times add up to, the rest is charged to the stream. [The steps](../docs/stream.md#what-each-checkpoint-waited-for).
+If the frames were further apart than the store's times add up to, the rest is charged to the stream. [The steps](../internal/store/publisher/doc.go).
 
 This has two limits. A delay that is the same for every frame does not show. And a long wait is charged wholly to the last store, though others may have held the checkpoint for most of it.
 

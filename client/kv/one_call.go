@@ -26,7 +26,7 @@ const (
 
 var errNeedsTwoPhases = errors.New("the transaction cannot commit in one call")
 
-// A oneCall is a transaction that is sent as parts. See docs/commit-call.md.
+// A oneCall is a transaction that is sent as parts. See internal/commitcall/doc.go.
 type oneCall struct {
 	committer.Txn
 	db      *DB

@@ -1,18 +1,3 @@
-// Package capture is the role that turns the stores' streams into the feed.
-//
-// A change passes through its packages in this order:
-//
-//	subscriber  one stream per store, and the checkpoint that they add up to
-//	join        a fresher checkpoint, from the log of decisions
-//	pending     changes that wait for the checkpoint, in memory or spilled
-//	log         changes in the feed's order, in segments on disk
-//	shard       those two under one budget, and the sealing between them
-//	cursor      one reader's place in the log, the pending set or the stores
-//	previous    the values that changes replaced, kept once for all readers
-//	serve       HTTP and gRPC, and the merging of shards
-//
-// The feed is a function of the stores' history alone, so capture nodes know
-// nothing of each other's state, and a node's directory may be lost at any time.
 package capture
 
 import (

@@ -1,8 +1,3 @@
-// Package commitcall is the form of the writers' call to a store, for both ends. docs/commit-call.md specifies it.
-//
-// A writer upgrades an HTTP connection, and then sends frames. Each is one part of a transaction, or one of TiKV's reads.
-// A prewrite counts as one, since that is how a writer asks whether a key has committed.
-// The store answers each with a frame, in any order.
 package commitcall
 
 import (

@@ -1,4 +1,4 @@
-// Package committer takes the parts of sequenced transactions to the leaders of their ranges, as docs/commit-call.md specifies.
+// Package committer takes the parts of sequenced transactions to the leaders of their ranges, as internal/commitcall/doc.go specifies.
 // It is the engine beneath client/kv.
 //
 // Requests are state machines under one mutex, and have no goroutines or timers of their own. Each store has one connection.

@@ -6,7 +6,7 @@ stayed a year ahead, so no later commit fell in a real hour. After a pause of ov
 **Cause.** The oracle took any forward step of the median for good, and the retention and holds were measured in timestamps. It also forgot its
 peers' clocks after ten minutes, and on waking read its own before it heard theirs.
 
-**Fix.** Four rules, which [control.md](../../docs/control.md#clocks) has in full.
+**Fix.** Four rules, which [control.md](../../internal/control/oracle/doc.go) has in full.
 
 - A peer's clock is never forgotten.
 - The oracle keeps a *ceiling*, the latest time that it would believe. It runs by the monotonic clock, 30 s ahead, and is written with the mark.

@@ -4,7 +4,7 @@
 
 **Cause.** After a cold start the oracle trusted its own disks and clocks, and served writers before any store could contradict it.
 
-**Fix.** A cold claim is recorded as unchecked, and writers wait until [the stores' memories and clocks bear it out](../../docs/control.md#cold-starts).
+**Fix.** A cold claim is recorded as unchecked, and writers wait until [the stores' memories and clocks bear it out](../../internal/control/oracle/doc.go).
 
 | Not taken | Why |
 |---|---|

@@ -1,4 +1,4 @@
-"""The connections of the commit call, as docs/commit-call.md specifies. Only the loop touches them, and other threads hand it their requests."""
+"""The connections of the commit call, as internal/commitcall/doc.go specifies. Only the loop touches them, and other threads hand it their requests."""
 
 import asyncio
 import queue

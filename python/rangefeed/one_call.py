@@ -1,4 +1,4 @@
-"""Commits a transaction in one call to each of its ranges, as docs/commit-call.md specifies."""
+"""Commits a transaction in one call to each of its ranges, as internal/commitcall/doc.go specifies."""
 
 import contextlib
 import functools

@@ -1,4 +1,4 @@
-"""One range's share of a sequenced transaction, in the forms that docs/commit-call.md specifies."""
+"""One range's share of a sequenced transaction, in the forms that internal/commitcall/doc.go specifies."""
 
 import struct
 from collections.abc import Iterable, Iterator, Mapping

@@ -1,17 +1,3 @@
-// Package join works out a checkpoint that is ahead of the frontier. It joins the parts that leaders
-// send as they lock them with the oracle's log of decisions, so no single store can hold it back.
-//
-// Whatever the join lacks, it waits until the frontier has passed. So it needs no catch-up, and
-// knows nothing of ranges or their leaders. See docs/join.md.
-//
-// # Invariants
-//
-//   - Every change at or below the position has been joined, or has arrived from a store.
-//   - Changes are joined in order of their timestamps, and only up to the position that comes with them.
-//   - The position is at most MaxLead ahead of the frontier.
-//   - Each change above the frontier and at or below the position is compared with what the stores send.
-//
-// The package has no goroutines, clock or I/O, and is not safe for concurrent use.
 package join
 
 import (

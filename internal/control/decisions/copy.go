@@ -1,26 +1,3 @@
-// Package decisions keeps the log of decisions: the stamps of logged transactions, and guards.
-// docs/decision-log.md says what it is for, and journal/the-log-of-decisions.md why it is built so.
-//
-// # How
-//
-// Each epoch of the oracle writes a segment of its own, which is numbered batches. Every control node has a [Keeper]
-// with a [Copy] of all segments, in memory and in files. The oracle's [Writer] sends each copy what it lacks.
-// A segment has one writer, so two copies differ only in how far they have come, and none is ever cut back.
-//
-// A transaction is stamped only by the epoch in which it began. So a new oracle stamps at once. Meanwhile it shuts out
-// its predecessor, takes the longest copy of that one's segment, passes it on, and records in etcd where it ends.
-// Only the questions about earlier transactions wait for that.
-//
-// # Invariants
-//
-//   - A batch is durable once most nodes have synced it, each before it knew of a later epoch.
-//   - A segment ends at or after its last durable batch. Otherwise a new timeline begins first.
-//   - A node that has started may have an old disk. It bears witness to the end of an earlier segment only once that
-//     segment's writer has brought it up to date, or together with all other nodes.
-//   - A copy lacks none of a segment's batches below its head, unless they are settled.
-//   - A verdict is sure only if the transaction began in this timeline, and nothing that could hold its stamp is missing.
-//
-// Copy and the functions on the record are pure.
 package decisions
 
 import (

@@ -1,14 +1,3 @@
-// Package horizon decides how much history may be collected.
-//
-// # Invariants
-//
-//   - Each key's horizon never falls, and never passes the resolved timestamp.
-//   - Unless forced, it never passes now minus the retention, or a hold of that key that has
-//     not lapsed. Leaps of the timestamps count towards neither.
-//   - No reader's hold is placed below the horizon of any of its keys. For a sink's, see [AckFor].
-//
-// The functions change a record in place and do no I/O. Each may be run again on
-// its own result, and changes nothing if it returns an error.
 package horizon
 
 import (

@@ -1,18 +1,3 @@
-// Package publisher streams the changes of the ranges that a store leads.
-//
-// # Promises
-//
-//   - A subscription sends each key's versions above its start oldest first,
-//     and skips none.
-//   - A watermark follows every change that it covers, of every live subscription.
-//   - Writers never wait. A subscriber that stops reading costs a fixed amount.
-//   - Every catch-up that finishes moves its subscriber on, even if the
-//     subscription is dropped or the range is lost straight afterwards.
-//
-// A commit costs a map lookup and a copy per subscriber, and a watermark costs
-// nothing per range unless the range lags. On the stream it has a fixed size.
-//
-// Core is the logic, with no goroutine, clock or I/O. Server is its shell.
 package publisher
 
 import (

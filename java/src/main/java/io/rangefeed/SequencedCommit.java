@@ -21,7 +21,7 @@ import org.tikv.kvproto.Kvrpcpb.PrewriteResponse;
 import org.tikv.shade.com.google.protobuf.ByteString;
 import org.tikv.shade.io.grpc.Status;
 
-/** Commits a transaction in one call to each of its ranges, as docs/commit-call.md specifies. */
+/** Commits a transaction in one call to each of its ranges, as internal/commitcall/doc.go specifies. */
 final class SequencedCommit {
   /** The read timestamp of a transaction that has read nothing. */
   static final long BLIND = -1;

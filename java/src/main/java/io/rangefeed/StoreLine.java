@@ -28,7 +28,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.tikv.shade.io.grpc.Status;
 
-/** One connection of the commit call, as docs/commit-call.md specifies. It has a thread that reads and one that writes, so no caller waits for the socket. */
+/** One connection of the commit call, as internal/commitcall/doc.go specifies. It has a thread that reads and one that writes, so no caller waits for the socket. */
 final class StoreLine {
   /** The outcomes, in the order of their numbers. No store sends the last, which says that the request was not sent since its store lacks the call. */
   enum Outcome {
