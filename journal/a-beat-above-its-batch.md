@@ -12,6 +12,20 @@ The oracle still takes a confirmed timestamp for the beat. It then lets the sequ
 That fence is safe for the reason that a small cluster's own fences are: it is above every stamp so far, and below all timestamps still to come, of any epoch. It is also fresher than the one that was confirmed.
 A sequencer that takes over 20 ms is not waited for, and the beat goes out as it was taken. Clusters of up to 32 stores fence their own batches, and are not affected.
 
+## What it gave
+
+This is [the shape of 400 stores](the-plain-commit-call.md#what-it-gave) on 32 cores, with the log of decisions off. The runs were in different sandboxes, and the builds differ by other changes of the same hour too. Times are medians in ms.
+
+| | Before, two runs | After |
+|---|---|---|
+| From send to checkpoint | 91, 91 | 80 |
+| A commit | 60, 59 | 55 |
+| Its lag | 30, 30 | 25 |
+| The stores' µs for a commit | 648, 630 | 583 |
+| Capture's | 31, 30 | 32 |
+
+**We had expected 25 ms, and got 11.** The checkpoint cannot pass a stamp before every store has replicated the commits below it. That round used to overlap the wait for the beat. The aim of 65 ms is not met.
+
 ## Not chosen
 
 - **A fence with every batch.** An earlier trial took the median lag from 24 to 11 ms with it. But it doubles the probes, and every store's messages to every capture node, on machines where packets are the limit.

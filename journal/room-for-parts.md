@@ -42,4 +42,7 @@ With both, `verify --seed 110 --duration 3s --faults reshape,collect` did worse 
 | With the echoes again | 1.28 | None |
 | Without the patch | 1.67 | None |
 
-That does not tell which was to blame, so two-phase loads keep the echoes, and the patch is left out. **The weakness that the seed showed is still there.**
+That does not tell which was to blame, so two-phase loads keep the echoes, and the patch is left out. The final build then had 1.23 and 1.20 s, beside 1.24 and 1.02.
+
+**The weakness that the seed showed is still there,** and so is a second. At the pace of 400 stores no lock is pushed before 300 ms, which is all that the simulation allows a calm checkpoint.
+A two-phase lock that waits for a part can so break that check. One seed in 700 did (`TestAmongManyStores`, seed 306), against none in 700 before these changes. Every change of timing draws CI's seeds anew.
