@@ -48,4 +48,30 @@ With bins alone, sixteen workers still had the stores scan 6.4 times the gap, an
 
 ## Figures
 
-They have yet to be taken on a quiet machine.
+Each row has three alternating runs on 32 cores of an AMD EPYC, in thousands of changes a second. All the changes above were measured together.
+
+**Capture alone,** on eight cores, reads 3 million changes from 400 stores that cost nothing (`BenchmarkAGapOfManyStores`). A cluster was being loaded on the same machine meanwhile. No socket is in this path, and the spools stay in the page cache.
+
+| | Before | After | Times that the gap was scanned, after |
+|---|---|---|---|
+| One reader | 419, 785, 856 | 1,515, 1,538, 1,504 | 1.0 |
+| 16 partitions | Under 375, three times | 746, 1,144, 1,831 | 3.0, 2.0, 1.0 |
+| A group of 16 | Under 375, three times | 1,156, 749, 790 | 1.2, 2.1, 2.1 |
+
+The readers of one spool drift apart, and the first to leave a spool deletes it if the others have not yet come to it. That is the likely cause of the repeated scans.
+
+**Three real stores** have just been written to for 18 s as fast as they would go (`BenchmarkABacklogFromTheStores`). That makes 1.2 million changes, of keys that are written about twice each. **Both goals are missed.**
+
+| | Before | After | Goal |
+|---|---|---|---|
+| Beyond the log | 212, 213, 228 | 199, 239, 228 | 700 |
+| The stores' µs for each change, with their compactions | 10.3, 9.9, 8.9 | 10.9, 9.0, 9.5 | |
+| Capture's µs | 6.4, 5.4, 5.3 | 5.1, 4.5, 4.7 | |
+| With previous values | 29, 33, 39 | 38, 42, 42 | 400 |
+| The stores' µs for each | 119, 112, 98 | 98, 86, 92 | |
+| Beyond the log, while writers go on at 32,000 a second | 191, 176, 200 | 197, 221, 204 | |
+| A live reader's p99 meanwhile, in ms | 13.5, 13.2, 11.6 | 11.8, 9.9, 11.8 | |
+| Capture's peak, in MiB of its 2,048 | 1,489, 1,555, 1,495 | 1,489, 1,654, 1,678 | |
+
+So the savings in the stores' memory, which took a scan from about 10 to 6.5 µs on stores that had been restarted, do not show here. The guess that memory was their main cost was wrong for this case.
+A previous value costs 90 µs and not the roofline's 5. [An earlier run](previous-values.md) found the same, and put it down to the 24 layers of level 0. With a third as many changes, all of new keys and under ten seconds old, it was 10 to 19 µs, and 180,000 to 314,000 a second. No profile of the slow case has been taken.

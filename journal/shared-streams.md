@@ -37,7 +37,14 @@ The host was crowded during the first pair of runs, in which the machine's cores
 | 1,000 readers of one tenant each: their own p99, in ms | 691, 8.6, 886 | 13.6, 5.2, 5.6 |
 | Another reader's p99 beside those, and alone | 17.0 and 16.6, 8.2 and 7.6, 5.3 and 5.4 | 12.9 and 13.8, 5.1 and 6.3, 5.4 and 5.3 |
 
-In the same runs, eight readers followed 20,000 commits a second for 15 s: the first samples of the Python, asyncio, Java and groups pages word for word, a Go loop, `tail --ack`, a loop over HTTP, and one that slept 20 ms at each checkpoint.
+Step 5 was measured in three more pairs, whose first lost its earlier half to a time limit. The rate was the load's in all of them, 5.0 to 5.4 million.
+
+| | Steps 1 to 4 | With step 5 |
+|---|---|---|
+| Lag at p99, in ms | 164, 172 | 119, 68, 97 |
+| Capture's cores | 6.6, 6.7 | 5.7, 6.2, 6.3 |
+
+In the first three pairs' later halves, eight readers followed 20,000 commits a second for 15 s: the first samples of the Python, asyncio, Java and groups pages word for word, a Go loop, `tail --ack`, a loop over HTTP, and one that slept 20 ms at each checkpoint.
 At the end no acknowledgement was more than 0.97 s behind, and most clients send one a second.
 
 ## What it costs
