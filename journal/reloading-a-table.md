@@ -48,6 +48,17 @@ A plain table's tally cannot be kept through a mend, since a lost row's timestam
 Taking a table out of a ledger would have broken the receipts and the answers of its closed periods. So a retired table stays in the file, and all its changes count as withheld.
 An empty bill would be a wrong one, so its functions fail from that period on.
 
+## Figures
+
+`BenchmarkReload` ran once on a quiet AMD EPYC of 32 virtual cores: one process of a ledger, a million trips, and 2,000 changes of invoices a second. The 17 s of a resend are from another, crowded machine.
+
+| Reload | Took | The worst lag of the other table, against a target of 1 s |
+|---|---|---|
+| A mend, which found nothing | 16 s | 0.91 s |
+| A new mask on every row | 22 s | 1.29 s, which includes the restart with the new file. Missed |
+
+The periods had caught up 12 s after the second, since the lanes then read back its million changes.
+
 ## What was not done
 
 - **A new column still stops the other tables.** PostgreSQL fills it in one transaction so that no reader sees it half filled, and the others have their own ways.

@@ -190,3 +190,28 @@ A million changes then went in at 62,000 a second in both of two runs, against 8
 That was before small chunks were sent to an idle server, and we did not measure it again. The statement takes 13 µs a change against the loader's 10, and the difference is the tally's two hashes of each value.
 
 We changed nothing in the Kafka sink's rate. On crowded cores it took 136,000 and 187,000 changes a second, start included, against 270,000 and 727,000 for the client alone. Its profile was flat: 9% in copying and 8% in escaping.
+
+### Where Kafka's time goes
+
+A later run on the same quiet machine timed each step of a commit, at `--interval 10ms`. The broker was cold, and each figure is the median of one run of four seconds.
+
+| Broker | Visible, p50 and p99 in ms | Records acknowledged | Offsets | Progress | Control | End | Markers |
+|---|---|---|---|---|---|---|---|
+| Syncs each batch | 62 and 93 | 15.1 | 0.9 | 4.5 | 2.1 | 2.0 | 18.4 |
+| Syncs nothing | 66 and 99 | 16.9 | 1.2 | 4.4 | 2.5 | 1.3 | 18.6 |
+| Syncs, and the sink looks at the markers from 0.4 ms on | 61 and 94 | 14.5 | 0.8 | 4.5 | 2.3 | 2.1 | 11.3 |
+| Syncs nothing, likewise | 60 and 90 | 15.9 | 0.9 | 3.8 | 2.4 | 1.1 | 11.1 |
+
+**We had guessed wrong: neither the disk nor control is the cost.** A transaction's first records and its markers take 26 of its 35 ms, inside the broker. A change waits for half of one transaction and for most of the next, so 25 ms needs a transaction of about 13.
+Looking at the markers sooner gave too little to keep. The default stays at 100 ms, since every commit also puts a checkpoint and a marker into each partition of each topic, for good.
+
+The rate was measured with 1.5 million changes, four times for each codec, against the client alone with the same codec:
+
+| | The client alone, thousands a second | The sink, from start to exit | Once connected |
+|---|---|---|---|
+| No compression | 551 (cold), 1,121, 1,055, 1,122 | 322, 421, 362, 379 | 393, 510, 420, 446 |
+| LZ4 | 1,247, 1,374, 1,440, 1,381 | 422, 454, 447, 463 | 496, 535, 533, 546 |
+| PostgreSQL's plain table, once, with a million | 90 | 62 | 63 |
+
+So Kafka is at 0.33 to 0.38 of the loader, and PostgreSQL still at 0.69. The second and fourth runs of each row let the producer buffer 128,000 records in place of 32,000, which gained 2 to 20% for 30 MB, and was not kept.
+The sink spends 3 µs of CPU on a change, and about half of that on the one goroutine that encodes and produces, which so tops out near 700,000 a second. The loader neither reads a feed nor writes JSON. Reaching 0.8 needs several goroutines there.
