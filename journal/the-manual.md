@@ -14,6 +14,18 @@ The manual was accurate, and a newcomer could not follow it. Outside `docs/sinks
 
 The pages are now ordered by task and not by component. For example, the old runbook had daily tasks, upgrades, alerts and disasters in 55 KB, and is now four pages. The old API page was also the only guide to reading, and is now a guide and a reference.
 
+## The result
+
+| | Before | After |
+|---|---|---|
+| The README | 12.8 KB | 5.6 KB |
+| `docs/`, without the sinks | 460 KB | 205 KB, with new pages of recipes and on Flink |
+| `docs/sinks/` | 171 KB | 85 KB, with new pages on workers, reloads and erasure |
+| Paragraphs of over 120 words | 39 | 2 |
+| "It", "its", "that", "one" and "those" in a thousand words | 64 | 46 |
+
+The aims were 190 and 69 KB. The rest is mostly pages that the aims did not foresee. About 270 KB moved into package comments, and about 45 KB of pages for developers moved beside their code. Nobody new to the product has followed the manual yet.
+
 ## What it costs
 
 - The text that moved to package comments was converted, and not rewritten. It is as dense as it was, and its tables became lists.
