@@ -126,7 +126,7 @@ A sync takes these machines 1.3 ms and a round trip 2 ms, so that time is spent 
 **The loss of a zone is still untried at this size.** Each host asked by itself which zone had the oracle, and those that got no answer in time killed the wrong one. So 128 stores of one zone died, and 8 of another.
 About 5,900 ranges had no quorum, and the checkpoint rightly stood still. All other ranges had leaders within five seconds, and 226,000 commits a second went on. One host now chooses the zone for all.
 
-## A quarter of the size, with the log's queue cured
+## A third of the size, with the log's queue cured
 
 **The questions.** With [the queue in front of the log](the-logs-queue.md) gone and readers on two capture nodes, is the lag on real shared machines under 250 ms, also amid splits? Does it stay under a second through a lost oracle and rack, and through a lost zone?
-One machine cannot say, since its stalls imitate the wrong thing. Our budget for machines allowed only 96 stores, at the full load for each store.
+One machine cannot say, since its stalls imitate the wrong thing. Our budget for machines allowed only 144 stores, at the full load for each store.
