@@ -130,3 +130,45 @@ About 5,900 ranges had no quorum, and the checkpoint rightly stood still. All ot
 
 **The questions.** With [the queue in front of the log](the-logs-queue.md) gone and readers on two capture nodes, is the lag on real shared machines under 250 ms, also amid splits? Does it stay under a second through a lost oracle and rack, and through a lost zone?
 One machine cannot say, since its stalls imitate the wrong thing. Our budget for machines allowed only 144 stores, at the full load for each store.
+
+**The answers.** Nearly, and yes. The steady lag's p99 was 380 ms, all of it from one spell of four seconds. Splits, a lost oracle, a lost rack and a lost zone each stayed at or under 260 ms, and no five seconds after a fault carried less than 98% of the load.
+**This is not the full size.** The last store of 400 is further behind than the last of 144, and the oracle has nearly three times the work there. With the log off, 144 stores had a p99 of 621 ms where 400 had seconds.
+
+There were two runs of `9102b94f`, on 87 shared VMs with 432 cores, at 90,000 commits a second over 54,000 ranges. [The first](runs/144-stores-log-on.txt) had the log on. [The second](runs/144-stores-zone-lost.txt) had it off for 45 s, and then on.
+Both histories were clean. The stores' machines lost 19% of their time at the median and 58% at the worst, which is twice as much at the median as in the runs above. Each lag includes up to 20 ms of doubt between clocks.
+
+| p50 / p99, in ms | Lag | Commit | Start to checkpoint | Greatest age | Carried |
+|---|---|---|---|---|---|
+| The limit, counted as above | 2: with the log, one way each to capture and to the reader | 14: with a round trip and a sync for the log | 14 | | |
+| Steady, log off | 186 / 621 | 98 / 318 | 302 / 771 | 922 | All |
+| **Steady, log on** | **0 / 380** | 95 / 355 | 105 / 511 | 484 | All |
+| 5,000 splits a minute | 4 / 101 | 85 / 281 | 93 / 292 | 174 | All |
+| Long and orphaned two-phase locks | 900 / 1,741 | 99 / 353 | 1,015 / 1,869 | 1,565 | All |
+| The oracle is frozen | 10 / 259 | 110 / 516 | 128 / 823 | 843 | 99.4% |
+| Then a rack is killed | 5 / 50 | 153 / 447 | 160 / 463 | 394 | 99.5% |
+| One and a half times the load | 22 / 772 | 129 / 580 | 177 / 922 | 853 | 99.6% of 135,000 |
+| The oracle's zone is killed | 0 / 175 | 142 / 659 | 148 / 791 | 702 | 99.9% |
+
+The stores' tail is still there, but the checkpoint no longer waits for it. These are the first run's steady seconds:
+
+| Behind the newest watermark, in ms | Typical | The slowest 1% of moments |
+|---|---|---|
+| Half of the stores | 11 | 64 |
+| 90% of them | 53 | 128 |
+| The last one | 209 | 506 |
+| The join, against the newest decision | 0 | 114 |
+
+| % of the median machine's cores | Our processes | The kernel and the tunnel | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Stores | 24 | 19 | 4 | 19 | 35 |
+| Capture | 24 | 27 | 0 | 19 | 32 |
+| The oracle's machine | 24 | 21 | 1 | 7 at most | 53 |
+
+**Why the last were last.** In 34 of the 40 steady seconds the lag's p99 was under 90 ms. In seconds 32 to 35 it was 340 to 455. Then the machines of both nodes of one shard lost about 40% of their time at once, and both joins waited for parts.
+One of them stayed as slow for the next fifteen seconds, and that cost nothing, since the readers went by the other. So two nodes cover one slow machine, and the p99 is now set by how often both are slow.
+
+**What stands in the way.**
+
+1. The second stream, of parts, takes a capture machine from 60% idle to 30%, half of it in the kernel and the tunnel. One frame for both streams would give that back. Quieter machines for capture, or three nodes for a shard, would do too.
+2. A commit takes 95 ms against a limit of 14, and that is now nearly all of the time from start to checkpoint. A part spends 47 ms between its lock and its stamp, and 27 from there to its answer. Most of that is the pacing that we chose, to save packets.
+3. A two-phase lock still holds every reader for as long as its own leeway allows.
