@@ -16,13 +16,14 @@ A sequencer that takes over 20 ms is not waited for, and the beat goes out as it
 
 This is [the shape of 400 stores](the-plain-commit-call.md#what-it-gave) on 32 cores, with the log of decisions off. The runs were in different sandboxes, and the builds differ by other changes of the same hour too. Times are medians in ms.
 
-| | Before, two runs | After |
+| | Before, two runs | After, three runs |
 |---|---|---|
-| From send to checkpoint | 91, 91 | 80 |
-| A commit | 60, 59 | 55 |
-| Its lag | 30, 30 | 25 |
-| The stores' µs for a commit | 648, 630 | 583 |
-| Capture's | 31, 30 | 32 |
+| From send to checkpoint | 91, 91 | 80, 80, 81 |
+| A commit | 60, 59 | 55, 56, 57 |
+| Its lag | 30, 30 | 25, 25, 24 |
+| … at p99 | 65, 63 | 80, 41, 42 |
+| The stores' µs for a commit | 648, 630 | 583, 602, 619 |
+| Capture's | 31, 30 | 32, 34, 34 |
 
 **We had expected 25 ms, and got 11.** The checkpoint cannot pass a stamp before every store has replicated the commits below it. That round used to overlap the wait for the beat. The aim of 65 ms is not met.
 

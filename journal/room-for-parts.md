@@ -20,7 +20,40 @@ We found two causes by reading, and then showed each in a model.
 
 ## What it gave
 
-In the queue's model, a store with ticks of 50 ms and rounds of 200 now lets in all of 2,000 parts a second.
+In the queue's model, a store with ticks of 50 ms and rounds of 200 now lets in all of 2,000 parts a second. The echoes' part was not timed by itself.
+
+These are single runs of `rangefeed bench --consumers 1` on 32 cores, for 7 s unless they say otherwise. A run with a star left transactions unfinished, so its history was checked only in part.
+
+| Stores, and commits offered a second | Before | After | After: commit p50 / p99 in ms, and the machine's idle time |
+|---|---|---|---|
+| 12; 50,000 | | All | 23 / 59; 46% |
+| 12; 70,000 for 50 s | | **67,960** | 967 / 3,557; 31% |
+| 12; 80,000 | 20,461\* | 32,525\*, 15,583\*, 19,907\* | Seconds; 50 to 54% |
+| 12; 150,000 | | 36,464\*, 24,767\* | Seconds; 48 to 55% |
+| 48; 50,000 | 28,603\* | 33,258\*, 28,444\* | Seconds; 43% |
+
+**So 80,000 is not reached, and a sudden load beyond the peak still gets under half of it.** The runs do not show that this change gains anything there. The host withheld time from the two lowest.
+
+## What that fall is not
+
+We had blamed the window and the limiter for it. Both faults are real, but neither is its cause.
+
+- **Not the oracle.** We read its limit each second. It hardly ever had one, and with shedding switched off 31,625 and 33,183 committed.
+- **Not a turn's budget.** Four times as much gave 32,580.
+- **Not the first touch of memory.** After 48 GB had been touched, 19,907 committed.
+- **Not the stores' cores.** They used 0.6 to 1.0 each, against 1.4 while they carried 68,000.
+
+In these runs the median commit was acknowledged only after the checkpoint had passed it, though the consumer is in the same process. So the queue is in the generators, or on the replies' way to them. Eight generators in place of three, with other settings too, committed 44,748.
+We have three guesses, none of them shown.
+
+1. A generator that is late submits all that is due at once, so the cluster gets bursts of seconds and idles between them.
+2. Thousands of goroutines queue for one mutex, in `lab/lean` or in the writer's window. The window walks its whole line under that.
+3. The window allows 1.5 s of queue, which here is 100,000 transactions. A store counts as crowded with 4,096.
+
+## The marker
+
+A commit writes a marker beside each part's anchor. A build that simply left them out took 276 µs a commit against 291, at 50,000 a second, in one short run each. So 5% is about the most that it can gain there, and Pebble is only 4% of a store's profile among 400.
+We did not build it. A version's key has room for 63 bits of the digest where 128 are needed, so it takes a new form of version, in every reader, snapshot and backup.
 
 ## Not chosen
 
