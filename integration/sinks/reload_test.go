@@ -400,6 +400,23 @@ func TestRowsThatNewRulesBringInAndThatDoNotFitHoldTheirPeriodOpen(t *testing.T)
 	if got := billed(); got != "376 0" {
 		t.Fatalf("with the letters settled, the bills and the letters come to %s", got)
 	}
+
+	// A reload waits for the correction of a version that was discarded under the earlier rules, and no longer.
+	for _, c := range []struct{ key, sound, where, want string }{{"bad", "7", "!value.draft", "1 0"}, {"final", "1", "value.draft", "377 0"}} {
+		put(c.key, `"?"`)
+		d.sink("--until", l.now(t).String()).exits(0, "")
+		uncorrected := l.now(t).String()
+		put(c.key, c.sound)
+		corrected := l.now(t).String()
+		d.sink("--until=0", "--discard", "late/invoice/"+c.key).exits(0, "")
+		declare(c.where, "decimal(3,0)")
+		d.order(0, "reload", "--tables", d.file)
+		d.sink("--until", uncorrected).exits(1, "cannot finish the reload")
+		d.sink("--until", corrected).exits(0, "has been reloaded")
+		if sync().exits(0, ""); billed() != c.want {
+			t.Fatalf("with %s the bills and the letters come to %s, want %s", c.where, billed(), c.want)
+		}
+	}
 }
 
 func TestAReloadMendsASinkThatHasNoTablesFile(t *testing.T) {

@@ -50,6 +50,8 @@ type Expected struct {
 	Key, Was, Is []byte
 	// Stale says that the destination must be given a change to Is. Unknown says that it may have any row, and must be left so.
 	Stale, Unknown bool
+	// Early says that the key's version is one that was discarded before the reload. The sweep must not pass it until the correction has come.
+	Early bool
 }
 
 // An activeReload is one that is under way, or a retirement.
@@ -61,6 +63,7 @@ type activeReload struct {
 
 	patience time.Duration // For a slice's first row.
 	logged   time.Time
+	earlyAt  client.Timestamp // The checkpoint at which a slice last met an Early row.
 	// listed has the keys that a destination had after a loss of ranges, in order. Unlisted says that it could not give them all.
 	listed              [][]byte
 	hasListed, unlisted bool
@@ -192,8 +195,7 @@ func (r *runner) pumpReloads(ctx context.Context, w Writer, p Progress) (_ Progr
 				return p, err
 			}
 		} else if atEnd {
-			r.cfg.Log.Warn("a reload is unfinished, and goes on when the sink is run to a later time")
-			return p, nil
+			return p, r.leaveUnfinished(p)
 		}
 		target, err := r.source.Now(ctx)
 		if err != nil {
@@ -211,12 +213,24 @@ func (r *runner) pumpReloads(ctx context.Context, w Writer, p Progress) (_ Progr
 	return p, nil
 }
 
+// leaveUnfinished is for reloads that Config.Until lets go no further. It fails if the destination lacks something of one up to there.
+func (j *job) leaveUnfinished(p Progress) error {
+	const remedy = "run the sink to a later time, or without --until, and the reload goes on"
+	for t, a := range j.active {
+		if p.Reloading(t.Name) && *j.cfg.Until > a.At && !bytes.Equal(a.through, afterEveryKey) {
+			return Fatal(fmt.Errorf("the sink has reached --until, but cannot finish the reload of %s there; %s", t.Name, remedy))
+		}
+	}
+	j.cfg.Log.Warn("a reload is unfinished; " + remedy)
+	return nil
+}
+
 // isReady reports whether a slice may be read at p's checkpoint.
 func (a *activeReload) isReady(p Progress, reconciles bool) bool {
 	switch {
 	case p.Checkpoint < a.At, reconciles && a.Alters() && p.Checkpoint == a.At:
 	case p.LostRanges != nil && p.Checkpoint <= p.LostRanges.Until:
-	case p.CorrectedBy > p.Checkpoint && a.through == nil: // The store still has a version that was discarded under the earlier rules.
+	case p.Checkpoint == a.earlyAt:
 	case p.Checkpoint < a.Fenced && a.through != nil && bytes.Equal(a.through, afterEveryKey): // Only its end is left.
 	default:
 		return true
@@ -252,7 +266,8 @@ func (r *runner) reloadSlice(ctx context.Context, w Writer, p Progress, a *activ
 		s.next.Checkpoint, s.next.History = p.Checkpoint+1, history
 	}
 	ended, err := s.read(ctx, p.History)
-	if err == nil {
+	if err == nil || errors.Is(err, errEarly) {
+		ended = ended && err == nil
 		err = s.write(ctx, s.deletes)
 	}
 	if err != nil {
@@ -383,9 +398,11 @@ func (s *slice) read(ctx context.Context, history string) (ended bool, _ error) 
 	}
 }
 
+var errEarly = errors.New("the slice has met an Early row")
+
 // pass takes the sweep on through a key. It is given the store's rows up to there.
 func (s *slice) pass(ctx context.Context, rows []Expected, through []byte) error {
-	s.rows += uint64(len(rows))
+	read := uint64(len(rows))
 	has, err := s.keysUpTo(ctx, through)
 	if err != nil {
 		return err
@@ -397,7 +414,6 @@ func (s *slice) pass(ctx context.Context, rows []Expected, through []byte) error
 	for _, key := range slices.Sorted(maps.Keys(has)) {
 		rows = append(rows, Expected{Key: []byte(key), Stale: true})
 	}
-	s.through = slices.Clone(through)
 	for some := range slices.Chunk(rows, 2*sliceChunk) {
 		changes, err := s.changesFor(ctx, some)
 		if err == nil {
@@ -407,6 +423,11 @@ func (s *slice) pass(ctx context.Context, rows []Expected, through []byte) error
 			return err
 		}
 	}
+	if slices.ContainsFunc(rows, func(e Expected) bool { return e.Early }) { // The next slice finds the other rows done.
+		s.earlyAt = s.snapshot
+		return errEarly
+	}
+	s.through, s.rows = slices.Clone(through), s.rows+read
 	return nil
 }
 

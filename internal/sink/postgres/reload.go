@@ -86,7 +86,7 @@ func (w *writer) Reconcile(ctx context.Context, of *tables.Table, asOf client.Ti
 
 func (w *writer) reconcile(ctx context.Context, t *table, asOf client.Timestamp, rows []sink.Expected) error {
 	reload := w.stored.Reloads[t.Name]
-	known, err := w.withoutUnknown(ctx, rows, reload.At)
+	known, err := w.withoutUnknown(ctx, rows, reload)
 	if err != nil {
 		return err
 	}
@@ -143,26 +143,31 @@ func isReshaped(e *sink.Expected) bool {
 }
 
 // withoutUnknown leaves out the keys whose versions in the store are dead letters, or have been discarded.
-func (w *writer) withoutUnknown(ctx context.Context, rows []sink.Expected, since client.Timestamp) (known []*sink.Expected, _ error) {
-	discarded := map[int64]bool{}
+func (w *writer) withoutUnknown(ctx context.Context, rows []sink.Expected, reload sink.Reload) (known []*sink.Expected, _ error) {
+	discarded := map[int64]client.Timestamp{} // The latest with each hash.
 	if w.d.cfg.History {
 		var hash int64
-		found, _ := w.conn.Query(ctx, w.d.sql(`SELECT value_hash FROM {discards} WHERE corrected_by > $1`), int64(since))
-		if _, err := pgx.ForEachRow(found, []any{&hash}, func() error { discarded[hash] = true; return nil }); err != nil {
+		var ts client.Timestamp
+		found, _ := w.conn.Query(ctx, w.d.sql(`SELECT value_hash, ts FROM {discards} WHERE corrected_by > $1 ORDER BY ts`), int64(reload.At))
+		if _, err := pgx.ForEachRow(found, []any{&hash, &ts}, func() error { discarded[hash] = ts; return nil }); err != nil {
 			return nil, err
 		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, d := range w.discards {
-		discarded[d.valueHash] = true
+		discarded[d.valueHash] = max(discarded[d.valueHash], d.ts)
 	}
 	for i := range rows {
 		e := &rows[i]
-		isDiscarded := func(value []byte) bool {
-			return len(discarded) > 0 && discarded[valueHash(client.Change{Key: e.Key, Value: value, Delete: value == nil})]
+		var at client.Timestamp
+		for _, value := range [][]byte{e.Was, e.Is} {
+			if len(discarded) > 0 {
+				at = max(at, discarded[valueHash(client.Change{Key: e.Key, Value: value, Delete: value == nil})])
+			}
 		}
-		if e.Stale, e.Unknown = false, w.session.HasLetter(e.Key) || isDiscarded(e.Was) || isDiscarded(e.Is); !e.Unknown {
+		e.Early = at != 0 && at <= reload.At && reload.Alters()
+		if e.Stale, e.Unknown = false, at != 0 || w.session.HasLetter(e.Key); !e.Unknown {
 			known = append(known, e)
 		}
 	}
