@@ -443,3 +443,48 @@ func TestAReloadMendsASinkThatHasNoTablesFile(t *testing.T) {
 		t.Errorf("the table has %q (%v), want %q", got, err, sound)
 	}
 }
+
+func TestALedgerThatIsRestoredFromBeforeTwoChangesOfItsRulesRepeatsBoth(t *testing.T) {
+	t.Parallel()
+	l, server := startLab(t), outside.StartPostgres(t).URL
+	admin, url := connect(t, server), server[:strings.LastIndex(server, "/")]+"/live"
+	manage := func(statement string) {
+		eventually(t, func() error { _, err := admin.Exec(t.Context(), statement); return err })
+	}
+	manage(`CREATE DATABASE live`)
+	d := reloadedDatabase{reloadTrial: newReloadTrial(t, l, "twice", 100, "postgres", "--url", url, "--history", "--period", "1s", "--dead-letter")}
+	sync := func(flags ...string) process {
+		return d.sink(append(flags, "--until", l.now(t).Add(time.Second).String())...)
+	}
+	d.declare(noRules)
+	sync().exits(0, "")
+	manage(`CREATE DATABASE backup TEMPLATE live`)
+	d.conn = connect(t, url)
+	change := func(to rule) client.Timestamp {
+		d.declare(to)
+		d.order(0, "reload", "--tables", d.file)
+		sync().exits(0, "has been reloaded")
+		return d.switchedAt()
+	}
+	change(smallOnly)
+	l.commit(t, d.key(7), `{"amount":7.5}`)
+	l.commit(t, d.key(7), invoiceOf(8))
+	sync("--discard", d.key(7)).exits(0, "")
+	second := change(largeOmits)
+	const billed = `SELECT string_agg(concat(period_end, count, digest), ' ' ORDER BY period_end) FROM @_closed_periods`
+	given, err := d.ask(billed)
+	must(t, err, d.conn.Close(t.Context()))
+
+	manage(`DROP DATABASE live`)
+	manage(`ALTER DATABASE backup RENAME TO live`)
+	d.conn = connect(t, url)
+	sync().exits(1, "needs a tables file with the rules [where value.amount < 70]")
+	d.declare(smallOnly)
+	sync().exits(1, "--until "+second.String()) // It would bill the later periods by these rules.
+	d.sink("--until", second.String()).exits(0, "has been reloaded")
+	d.declare(largeOmits)
+	sync().exits(0, "has been reloaded")
+	if again, err := d.ask(billed); !strings.HasPrefix(again, given) {
+		t.Errorf("the restored database has closed %s (%v), where the lost one had %s", again, err, given)
+	}
+}

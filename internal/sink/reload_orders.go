@@ -121,39 +121,65 @@ func (j *job) planReloads(orders reloadOrders, partitions []Progress) (map[strin
 	var due map[string]Reload
 	for i := 0; i < len(j.needs.Tables.Tables) && len(partitions) > 0; i++ {
 		t, p := j.needs.Tables.Tables[i], partitions[0]
-		o, ordered := orders.untaken(p, t.Name).next()
-		was, is := p.Tables[t.Name], j.needs.Schema.Tables[t.Name]
-		if !ordered || was == "" {
-			continue
+		untaken := orders.untaken(p, t.Name)
+		r, obstacle, err := j.planReload(t, untaken, partitions)
+		if err != nil {
+			return nil, Fatal(err)
 		}
-		r := Reload{Order: o.Ordered, Prefix: Escaped(o.Prefix), Retires: o.Retire}
-		for _, p := range partitions {
-			if r.At = max(r.At, p.Checkpoint); slices.Contains(p.Outlived, t.Name) && !o.Retire {
-				r.Loss = max(r.Loss, p.LostRanges.Until)
+		// No instance may pass the time of an order that has been billed, unless it has taken that order.
+		for _, o := range untaken {
+			if until := j.cfg.Until; o.At != 0 && o.Ordered != r.Order && (until == nil || *until > o.At) {
+				return nil, Fatal(fmt.Errorf("this destination has been set back to before the table %s was reloaded or retired at %s, and must repeat that for its bills to be the same, but %s; "+
+					"nothing has been changed: for now the sink runs only with --until %[2]s", t.Name, o.At, cmp.Or(obstacle, "an earlier order comes first")))
 			}
 		}
-		if was != is {
-			if _, err := j.earlierRules(p, t, was); err != nil {
-				return nil, Fatal(err)
-			}
-			r.Was = was
-		}
-		obstacle := j.obstacleTo(o, r, partitions)
-		switch until := j.cfg.Until; {
-		case o.At != 0 && r.At > o.At:
-			return nil, Fatal(fmt.Errorf("the table %s was reloaded or retired at %s, and this destination has passed that time without it, so its bills would differ from those that were given; "+
-				"restore a backup from before that time or from after it, or load a new destination", t.Name, o.At))
-		case obstacle == "":
-			r.At = cmp.Or(o.At, r.At)
+		if r.Order != 0 {
 			due = laterReloads(due, map[string]Reload{t.Name: r})
-		case o.At != 0 && (until == nil || *until > o.At || r.Was != ""):
-			return nil, Fatal(fmt.Errorf("this destination has been set back to before the table %s was reloaded or retired at %s, and must repeat that for its bills to be the same, but %s; "+
-				"nothing has been changed: until then the sink runs only with the rules that the destination has, and with --until %[2]s", t.Name, o.At, obstacle))
-		case r.Was != "" && !slices.Contains(p.Unproved, t.Name):
-			return nil, Fatal(fmt.Errorf("the table %s cannot take its new rules yet, because %s; nothing has been changed: until then, run the sink with the earlier tables file", t.Name, obstacle))
 		}
 	}
 	return due, nil
+}
+
+// planReload returns one table's next order, or why that must wait, or neither.
+func (j *job) planReload(t *tables.Table, untaken reloadOrders, partitions []Progress) (_ Reload, obstacle string, _ error) {
+	o, ordered := untaken.next()
+	p := partitions[0]
+	was, is := p.Tables[t.Name], j.needs.Schema.Tables[t.Name]
+	switch {
+	case !ordered:
+		return Reload{}, "", nil
+	case was == "" && slices.ContainsFunc(untaken, func(o client.SinkReload) bool { return o.At != 0 && o.Rules != nil && *o.Rules == tables.RulesOf(is) }):
+		return Reload{}, "", fmt.Errorf("this destination has been set back to before it had the table %s, whose rules have changed since; nothing has been changed: "+
+			"restore a later backup, or start the sink with the rules that the table had at first", t.Name)
+	case was == "":
+		return Reload{}, "it has yet to load the table", nil
+	}
+	r := Reload{Order: o.Ordered, Prefix: Escaped(o.Prefix), Retires: o.Retire}
+	for _, p := range partitions {
+		if r.At = max(r.At, p.Checkpoint); slices.Contains(p.Outlived, t.Name) && !o.Retire {
+			r.Loss = max(r.Loss, p.LostRanges.Until)
+		}
+	}
+	if was != is {
+		if _, err := j.earlierRules(p, t, was); err != nil {
+			return r, "", err
+		}
+		r.Was = was
+	}
+	switch obstacle = j.obstacleTo(o, r, partitions); {
+	case o.At != 0 && r.At > o.At:
+		return r, "", fmt.Errorf("the table %s was reloaded or retired at %s, and this destination has passed that time without it, so its bills would differ from those that were given; "+
+			"restore a backup from before that time or from after it, or load a new destination", t.Name, o.At)
+	case obstacle == "":
+		r.At = cmp.Or(o.At, r.At)
+		return r, "", nil
+	case r.Was != "" && o.At != 0:
+		return r, "", fmt.Errorf("this destination has been set back to before the table %s was reloaded or retired at %s, and must repeat that for its bills to be the same, but %s; "+
+			"nothing has been changed: until then the sink runs only with the rules that the destination has, and with --until %[2]s", t.Name, o.At, obstacle)
+	case r.Was != "" && !slices.Contains(p.Unproved, t.Name):
+		return r, "", fmt.Errorf("the table %s cannot take its new rules yet, because %s; nothing has been changed: until then, run the sink with the earlier tables file", t.Name, obstacle)
+	}
+	return Reload{}, obstacle, nil
 }
 
 // obstacleTo says why an order must wait, if it must.
