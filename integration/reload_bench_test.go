@@ -57,16 +57,21 @@ func BenchmarkReload(b *testing.B) {
 		if len(flags) > 0 {
 			sinks = start()
 		}
-		began, worst := time.Now(), time.Duration(0)
+		began := time.Now()
+		var worst, steady time.Duration
 		for finished := false; !finished; time.Sleep(10 * time.Millisecond) {
 			var checkpoint client.Timestamp
 			must(b, conn.QueryRow(b.Context(), `SELECT checkpoint, coalesce((s->>'order')::bigint > $1 AND s ? 'done', false)
 				FROM billing_progress, LATERAL (SELECT progress->'sweeps'->'trips') t (s)`, int64(ordered)).Scan(&checkpoint, &finished))
+			if time.Since(began) > 4*time.Second { // By then it has connected again.
+				steady = max(steady, time.Since(checkpoint.Time()))
+			}
 			if worst = max(worst, time.Since(checkpoint.Time())); !sinks[0].running() {
 				b.Fatal(sinks[0].lastWords())
 			}
 		}
 		b.ReportMetric(worst.Seconds(), name+"-worst-lag-s")
+		b.ReportMetric(steady.Seconds(), name+"-steady-lag-s")
 		b.ReportMetric(time.Since(began).Seconds(), name+"-s")
 	}
 	measure("mend")

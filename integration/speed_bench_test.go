@@ -24,6 +24,8 @@ import (
 
 var benchIntervals = flag.String("intervals", "", "values of --interval for BenchmarkVisible, with commas; an empty one is the default")
 
+var benchPartitions = flag.Int("kafka-partitions", 1, "the partitions of the one Kafka sink process in BenchmarkAgainstLoaders, up to 4")
+
 // BenchmarkVisible is the time from a commit until a reader of the destination has it, at 1,000 transactions of two keys a second.
 func BenchmarkVisible(b *testing.B) {
 	const warmUp, measured = 3 * time.Second, 4 * time.Second
@@ -136,7 +138,7 @@ func BenchmarkAgainstLoaders(b *testing.B) {
 				c.Produce(b.Context(), &kgo.Record{Key: change.Key, Value: change.Value}, nil)
 			}
 			must(b, c.Flush(b.Context()))
-		}, "kafka", "--brokers", broker, "--topic-partitions=4", "--compression", name)
+		}, "kafka", "--brokers", broker, "--topic-partitions=4", "--compression", name, fmt.Sprint("--partitions=", *benchPartitions))
 	}
 }
 

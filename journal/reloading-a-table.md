@@ -62,6 +62,8 @@ The periods had caught up 12 s after the second, since the lanes then read back 
 **A miss that a tester found.** A sweep must not pass a key whose version was discarded under the old rules, until its correction has come. It first waited for the time by which all discards were known to be corrected. A restored ledger that repeats a discard sets that time to the present, beyond the `--until` that two changes of the rules ask for, so no command could go on. It also exited with 0.
 The sweep now waits only while the store still has that very version, and an unfinished reload exits with 1.
 
+**A wrong bill, found by reading.** A connection looked only at each table's next order. So a ledger that was restored from before two changes of the rules took the first, and could pass the second's time before it looked again. Each connection now refuses to go beyond the time of any billed order that it has not taken.
+
 ## What was not done
 
 - **A new column still stops the other tables.** PostgreSQL fills it in one transaction so that no reader sees it half filled, and the others have their own ways.
