@@ -254,6 +254,8 @@ func (w *reloadWatch) connecting(ctx context.Context) (err error) {
 	w.isDue.Store(false)
 	if w.orders, err = w.feed.SinkReloads(ctx, w.reporter.current(), nil); errors.Is(err, client.ErrNoSinkOrders) {
 		return nil
+	} else if errors.As(err, new(*client.RefusedError)) { // Such as a certificate for another name.
+		return Fatal(err)
 	}
 	return err
 }
