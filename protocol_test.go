@@ -74,6 +74,7 @@ var gated = map[string]string{
 	"SessionDown.verdicts":               "control/decision_log.go",
 	"Publisher.Parts":                    "control/decision_log.go",
 	"CaptureState.joined":                "control/decision_log.go",
+	"FeedNode.joined":                    "control/decision_log.go",
 	"CaptureState.broken_promise":        "capture/report.go",
 	"PushResponse.Status.willing":        "control/decision_log.go",
 }

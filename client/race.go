@@ -211,10 +211,8 @@ func (r *race) steer(now time.Time, waiting time.Duration) {
 	overdue := waiting > r.tempo.patience()
 	// With bytes coming, a message is long for the link, and a second stream would only share that.
 	longMessage := quiet > r.tempo.lead() && only.shared.heardWithin(r.tempo.lead())
-	// Such feeds trail the checkpoint that nodes tell of, and cost the stores a look-up for each change.
-	trails := r.req.GetBefore() || r.req.GetConfirmed()
 	mute := quiet > muteAfter && !only.shared.heardWithin(muteAfter)
-	late := (overdue || r.tempo.late(now)) && !trails && !longMessage && !now.Before(r.tempo.restUntil)
+	late := (overdue || r.tempo.late(now)) && !r.needsStores() && !longMessage && !now.Before(r.tempo.restUntil)
 	if r.seeking || !only.outpaced.Swap(false) && (!always && !mute && !late || !r.tempo.look(now)) {
 		return
 	}
@@ -230,6 +228,9 @@ func (r *race) steer(now time.Time, waiting time.Duration) {
 		}
 	})
 }
+
+// needsStores reports whether the feed waits for the stores. A second stream may then cost them a look-up for each change.
+func (r *race) needsStores() bool { return r.req.GetBefore() || r.req.GetConfirmed() }
 
 // judge drops a leg that has not been well ahead of the other lately.
 func (r *race) judge(now time.Time) {
@@ -271,6 +272,9 @@ func (r *race) forget(s *strand) {
 // seek opens a leg on the first twin of own to answer with a checkpoint that is of use. It returns nil if there is none.
 func (r *race) seek(own captureNode, ofUse func(twin, feed Timestamp) bool) (*leg, error) {
 	twin, found := r.conn.findTwin(own, r.req.GetShard() == nil, func(n captureNode) bool {
+		if !r.needsStores() {
+			n.checkpoint = max(n.checkpoint, n.joined)
+		}
 		return (!r.partial || n.timeline == own.timeline) && ofUse(n.checkpoint, r.checkpoint())
 	})
 	if !found {

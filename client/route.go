@@ -30,6 +30,8 @@ type captureNode struct {
 	checkpoint Timestamp
 	suspect    bool
 	near       bool // It is in Config.Zone.
+	// joined may be far ahead of checkpoint, and so may any feed that does not wait for the stores.
+	joined Timestamp
 }
 
 // cover picks, from nodes in order of preference, one for each shard that has
@@ -210,7 +212,7 @@ func (c *Client) describeOver(ctx context.Context, conn *grpc.ClientConn, addres
 		return captureNode{}, &nodeError{address, fmt.Errorf("the node claims shard %d/%d, which cannot exist", shard.Index, shard.Of)}
 	}
 	return captureNode{address, reply.GetAddress(), shard, reply.GetTimeline(), Timestamp(reply.GetCheckpoint()), c.suspect(address),
-		c.cfg.Zone != "" && reply.GetZone() == c.cfg.Zone}, nil
+		c.cfg.Zone != "" && reply.GetZone() == c.cfg.Zone, Timestamp(reply.GetJoined())}, nil
 }
 
 // Shards returns one partition for each of capture's shards. Together they are

@@ -56,7 +56,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	defer c.history.Close()
 	c.started = make(chan struct{})
 	c.front, err = serve.New(n, serve.Config{
-		Control: uplink.ForFeeds{Link: link}, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline, Unanswered: c.unanswered,
+		Control: uplink.ForFeeds{Link: link}, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Joined: c.joined, Started: c.started, Timeline: c.timeline, Unanswered: c.unanswered,
 		WithoutQuorum: c.withoutQuorum, Limits: serve.Limits{WideBatchBytes: cfg.wideBatchBytes()},
 		OpenPrevious: func(follow bool) serve.KeptValues { return c.current.Load().previous.Open(follow) },
 	})
@@ -113,6 +113,8 @@ func (c *capture) Open(req cursor.Request) cursor.Cursor { return c.current.Load
 func (c *capture) checkpoint(keys span.Set) timestamp.TS {
 	return c.current.Load().cursors.Oldest(keys).Resolved
 }
+
+func (c *capture) joined() timestamp.TS { return c.current.Load().intake.current.Load().Joined() }
 
 func (c *capture) unanswered(keys span.Set) *cursor.Blocker {
 	p := c.current.Load()

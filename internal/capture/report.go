@@ -105,7 +105,7 @@ func (c *capture) registerMetrics() {
 	frontier := func() timestamp.TS { return c.current.Load().intake.shown(c.checkpoint(span.Set{})) }
 	c.node.Metrics.MustRegister(c.lag)
 	gauge("checkpoint_timestamp_seconds", "The checkpoint, as Unix time.",
-		func() float64 { return seconds(max(frontier(), c.current.Load().intake.current.Load().Joined())) })
+		func() float64 { return seconds(max(frontier(), c.joined())) })
 	gauge("frontier_timestamp_seconds", "How far all stores are resolved, as Unix time. The join may take the checkpoint up to 5 s beyond it.",
 		func() float64 { return seconds(frontier()) })
 	gauge("log_oldest_timestamp_seconds", "Where the log begins, as Unix time. Older changes come from the stores.",

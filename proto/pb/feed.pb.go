@@ -1213,6 +1213,8 @@ type FeedNode struct {
 	Address    string         `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Shard      *FeedPartition `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Checkpoint uint64         `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// How far the log of decisions has taken its feeds, or 0. It may be on either side of checkpoint, which is that of the stores.
+	Joined uint64 `protobuf:"varint,82,opt,name=joined,proto3" json:"joined,omitempty"`
 	// The other capture nodes that it has heard of.
 	Peers []string `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
 	// 0 until it has heard from control.
@@ -1273,6 +1275,13 @@ func (x *FeedNode) GetShard() *FeedPartition {
 func (x *FeedNode) GetCheckpoint() uint64 {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *FeedNode) GetJoined() uint64 {
+	if x != nil {
+		return x.Joined
 	}
 	return 0
 }
@@ -2067,13 +2076,14 @@ const file_feed_proto_rawDesc = "" +
 	"\vawait_peers\x18\x02 \x01(\bR\n" +
 	"awaitPeers\x12\x1f\n" +
 	"\vknown_peers\x18\x03 \x03(\tR\n" +
-	"knownPeers\"\xdc\x01\n" +
+	"knownPeers\"\xf4\x01\n" +
 	"\bFeedNode\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x121\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\x04R\n" +
-	"checkpoint\x12\x14\n" +
+	"checkpoint\x12\x16\n" +
+	"\x06joined\x18R \x01(\x04R\x06joined\x12\x14\n" +
 	"\x05peers\x18\x04 \x03(\tR\x05peers\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x12\x1a\n" +

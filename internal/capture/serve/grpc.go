@@ -204,7 +204,7 @@ func (s service) Describe(ctx context.Context, req *pb.FeedDescribeRequest) (*pb
 	}
 	view, _ := s.cfg.Control.View()
 	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.checkpoint(keys)), ClusterId: view.ClusterID}
-	m.Peers, m.Timeline, m.Zone = s.peersIn(view), view.Timelines.Current(), s.node.Zone
+	m.Peers, m.Timeline, m.Zone, m.Joined = s.peersIn(view), view.Timelines.Current(), s.node.Zone, uint64(s.joined())
 	return m, nil
 }
 

@@ -67,6 +67,8 @@ type Config struct {
 	Shard change.Partition
 	// Checkpoint returns the node's checkpoint of some keys.
 	Checkpoint func(span.Set) timestamp.TS
+	// Joined, if set, returns the join's checkpoint, or 0.
+	Joined func() timestamp.TS
 	// Started is closed once Cursors and Checkpoint may be used.
 	Started <-chan struct{}
 	// Timeline returns the one whose changes Cursors now yields. It follows the
@@ -217,10 +219,22 @@ func (s *Server) Close() {
 
 // checkpoint is the highest that the node may hand out, and 0 until it has started.
 func (s *Server) checkpoint(keys span.Set) timestamp.TS {
+	return s.capped(func() timestamp.TS { return s.cfg.Checkpoint(keys) })
+}
+
+// joined is how far the join may take a feed that need not wait for the stores, or 0.
+func (s *Server) joined() timestamp.TS {
+	if s.cfg.Joined == nil {
+		return 0
+	}
+	return s.capped(s.cfg.Joined)
+}
+
+func (s *Server) capped(checkpoint func() timestamp.TS) timestamp.TS {
 	select {
 	case <-s.cfg.Started:
 		view, _ := s.cfg.Control.View()
-		return min(s.cfg.Checkpoint(keys), view.Timelines.Ceiling())
+		return min(checkpoint(), view.Timelines.Ceiling())
 	default:
 		return 0
 	}

@@ -11,8 +11,10 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -56,6 +58,24 @@ func TestAReaderGoesOnBesideASilentNodeBeforeItHasGivenThatUp(t *testing.T) {
 			p.catchUp()
 		}
 	})
+}
+
+// The stores are seconds behind what both nodes have joined, as they are in a large cluster.
+func TestAReaderGoesOnBesideASilentNodeWhileTheJoinIsFarAhead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	frontier := w.tick()
+	joining := func(c *serve.Config) {
+		c.Checkpoint, c.Joined = func(span.Set) timestamp.TS { return frontier }, w.tick
+	}
+	first, second := startProxy(t, w.start(unsharded, joining).addr, 0), startProxy(t, w.start(unsharded, joining).addr, 0)
+	p := w.tap(w.dial(client.Config{Addresses: []string{first.addr, second.addr}, Route: client.RouteListed, Silence: time.Hour}), client.Options{})
+	p.catchUp()
+	map[string]*proxy{first.addr: first, second.addr: second}[p.r.Nodes()[0]].silent.Store(true)
+	for range 3 {
+		w.traffic(100)
+		p.catchUp()
+	}
 }
 
 // stallInTurn has the first and the second nodes hear nothing in turn, until the test ends.
