@@ -240,8 +240,11 @@ func (w *workersWorld) census(after string) (c workersCensus, stored [modelParti
 		if len(w.open[i]) != 1 {
 			w.Fatalf("after %s, partition %d has %d instances", after, i, len(w.open[i]))
 		}
-		c.owners[i], stored[i] = w.open[i][0], len(w.parts[i].log)
-		for n, change := range w.parts[i].log {
+		w.parts[i].mu.Lock()
+		log := w.parts[i].log
+		w.parts[i].mu.Unlock()
+		c.owners[i], stored[i] = w.open[i][0], len(log)
+		for n, change := range log {
 			if want := fmt.Sprint("a@", int(first)+n+1); change != want {
 				w.Fatalf("after %s, partition %d has %s in the place of %s", after, i, change, want)
 			}
