@@ -50,3 +50,29 @@ Three stores took 500 commits a second with the log on, and only the two capture
 | Never | 295 | 449 | 0.87 |
 | When late | 18.7 | 67 | 0.96 |
 | Always | 10.1 | 57 | 0.96 |
+
+### When all roles stall
+
+These are from a 32-core EPYC, as the medians and ranges of three runs. Each run had 16 cores, 48 stores, 2,400 commits a second, round trips of 4 ms, two capture nodes and the log on. All histories were clean.
+The two halves of the machine differ: `always` ran on the half whose median commit is up to 60 ms longer, which flatters its lag.
+
+| Stalls' median | Second stream | Lag p99, ms | p99 from start to checkpoint | Sent to readers, against `never` | Cores of capture |
+|---|---|---|---|---|---|
+| 30 ms | Never | 172 (148–238) | 526 (505–738) | 1 | 0.69 |
+| | When late, **with the flaw below** | 249 (166–330) | 595 (530–618) | 1.05 | 0.64 |
+| | Always | **46** (45–56) | 635 (563–838) | 2.0 | 0.54 |
+| 3 ms | Never | 65 (47–67) | 209 (203–212) | 1 | 0.68 |
+| | When late, with the flaw | 39 (15–41) | 211 (206–271) | 1.4 | 0.69 |
+| | Always | 3.9 (3.4–8.0) | 226 (225–265) | 2.0 | 0.68 |
+
+Two streams cost capture no CPU that shows at this load. On the quiet reference load the default sent no more than `never` (249 against 253 MB), and capture took 2.13 cores against 2.20.
+With the log off and stalls of 30 ms, the default sent 1.6 times as much and lag p99 stayed at 948, since the stores hold the checkpoint there. So that traffic is mostly wasted.
+
+**The flaw.** With the log on, the default opened hardly any second stream. A node described itself by its frontier, which among stalling stores is far behind what it serves, so the other node never seemed ahead.
+The first figures above had not shown that, because no store stalled in them. A node now also says how far it has joined.
+
+### On 144 stores
+
+That build, with the flaw, had a lag p99 of 380 ms at 90,000 commits a second, all from one spell in which both nodes of one shard lost 40% of their time. In those five seconds their joins waited for parts for 0.7 and 1.4 s, with 15,578 and 34,316 late parts.
+The other shard's nodes heard the same stores, and had 183 and 174. So the parts were not late from the stores. A saturated capture node reads the log's one stream before it gets round to 144 streams of parts, which bring 15,500 frames a second.
+A second node cannot help when both are saturated. Fewer frames would, and so would a third node for each shard.
