@@ -152,12 +152,11 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		return err
 	}
 	produce := w.producing(ctx)
-	replayed := len(changes) > 0 && w.session.Replays(w.stored, w.tables, changes[0]) // Dead letters come by themselves.
 	for _, c := range changes {
-		if !replayed { // A letter was counted when it first came.
+		if !w.replays(c) { // A letter was counted when it first came.
 			w.CountRow(c)
 		}
-		reason := w.send(c, replayed, produce)
+		reason := w.send(c, produce)
 		if reason == nil {
 			continue
 		}
@@ -167,7 +166,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 				return err
 			}
 		}
-		if !c.Row && !replayed {
+		if !c.Row && !w.replays(c) {
 			w.topicOf(c.Key).lacks.Refused++
 		}
 	}
@@ -177,6 +176,8 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	return nil
 }
 
+func (w *writer) replays(c client.Change) bool { return w.session.Replays(w.stored, w.tables, c) }
+
 func (w *writer) topicOf(key []byte) *topic { return w.topics[w.tables.Lookup(key).Position] }
 
 // isCheckpointKey reports whether a key of the store could pass for a checkpoint's in its topic.
@@ -185,7 +186,7 @@ func (w *writer) isCheckpointKey(key []byte) bool {
 }
 
 // send produces a change's records, or returns why its topic cannot take them.
-func (w *writer) send(c client.Change, replayed bool, produce func(*kgo.Record)) (reason error) {
+func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error) {
 	t := w.topicOf(c.Key)
 	w.row, reason = t.table.Row(w.row, c.Key, c.Value, c.Delete)
 	if reason == nil && w.cfg.Registry != nil && !c.Delete {
@@ -197,7 +198,7 @@ func (w *writer) send(c client.Change, replayed bool, produce func(*kgo.Record))
 	if w.isCheckpointKey(c.Key) {
 		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
 	}
-	e := entry{Change: c, row: w.row, replayed: replayed, outlived: slices.Contains(w.stored.Outlived, t.table.Name)}
+	e := entry{Change: c, row: w.row, replayed: w.replays(c), outlived: slices.Contains(w.stored.Outlived, t.table.Name)}
 	if w.cfg.Registry != nil && deletesNothing(e) { // It has no envelope, and Avro's topics have no tombstones.
 		return nil
 	}
