@@ -51,7 +51,7 @@ The earlier build was not run beside them. Its figures above are from another ma
 | A backlog of 2.5 million changes: applied, and with its periods closed | 110,000 and 94,000 a second | 200,000 |
 | The same, once a small chunk is sent whenever the server is idle | 154,000 and 118,000 a second | 200,000, missed |
 
-The start had its database in memory, beside another that was being filled. Two runs with 100 million rows had not filled their tables in 105 and 175 s, **so that size is not measured.**
+The start had its database in memory, beside another that was being filled. Three runs with 100 million rows were stopped after 105, 175 and 275 s, **so that size is not measured, and nor is the start of a ledger at any size.** The benchmark does not say when its table is full, so the last two may have been held up by the start itself.
 
 In the first backlog, PostgreSQL spent about 55 µs on writing a change, 23 on reading it back, and 11 on its seal. A tenth of the sink's sessions were waiting to extend a table, which PostgreSQL 16 is said to do better.
 A profile of the writing backend was flat, with JSON's lexer first at 9%. Writing is the limit, so 200,000 needs more workers, or a history that is cheaper to write. We tried neither.

@@ -215,3 +215,5 @@ The rate was measured with 1.5 million changes, four times for each codec, again
 
 So Kafka is at 0.33 to 0.38 of the loader, and PostgreSQL still at 0.69. The second and fourth runs of each row let the producer buffer 128,000 records in place of 32,000, which gained 2 to 20% for 30 MB, and was not kept.
 The sink spends 3 µs of CPU on a change, and about half of that on the one goroutine that encodes and produces, which so tops out near 700,000 a second. The loader neither reads a feed nor writes JSON. Reaching 0.8 needs several goroutines there.
+
+One process with `--partitions 4` has such goroutines. In two runs with LZ4 it took 542,000 and 595,000 a second from start to exit, or 740,000 and 803,000 once connected, against 1,023,000 and 1,175,000 for the client: 0.52 in all, and 0.7 without the start. With no codec and a warm broker, that was 0.62 and 0.8, in one run on a noisier host.
