@@ -71,6 +71,16 @@ With the log off and stalls of 30 ms, the default sent 1.6 times as much and lag
 **The flaw.** With the log on, the default opened hardly any second stream. A node described itself by its frontier, which among stalling stores is far behind what it serves, so the other node never seemed ahead.
 The first figures above had not shown that, because no store stalled in them. A node now also says how far it has joined.
 
+With that mended, and stalls of 30 ms, the default meets the target of 150 ms in all of six runs, three on each half of the machine.
+
+| Second stream | Lag p99, ms | p99 from start to checkpoint | Sent to readers, against `never` | Cores of capture |
+|---|---|---|---|---|
+| Never | 281 (196–583) | 647 (602–805) | 1 | 0.60 |
+| When late | **53** (11–127) | 523 (511–578) | 1.9 | 0.65 |
+| Always | 17 (11–45) | 602 (525–641) | 2.1 | 0.61 |
+
+So among such stalls the default is nearly always on two nodes, and on quiet machines it is on one.
+
 ### On 144 stores
 
 That build, with the flaw, had a lag p99 of 380 ms at 90,000 commits a second, all from one spell in which both nodes of one shard lost 40% of their time. In those five seconds their joins waited for parts for 0.7 and 1.4 s, with 15,578 and 34,316 late parts.
