@@ -61,7 +61,8 @@ bounding a stream's replies would bound memory. That store also failed these:
 
 On a virtual machine, the host can take a core from a thread that the kernel takes to be running. That shows nowhere in the thread's waiting, so the trial excused none of it.
 One failure in CI had calls of pushes [about ten times slower than on a quiet machine](bugs/a-call-of-pushes-outlasted-its-time-limit.md), if its cause was the one that we reproduced, while the machine was said to have taken a twentieth.
-The trial now counts the stolen share of its cores' time as the machine's. The floor that the control client's commits set is unchanged, and so is everything on a machine that steals nothing. The trial also prints what was stolen, and what the capture nodes say held them.
+For two hours the trial counted the stolen share of its cores' time as the machine's. A reviewer found that weaker: with a quarter stolen, it admits 2.67 s where two are promised, and the one cause that we had found lay in the product.
+So we took that out again. The trial now only prints what was stolen, and what the capture nodes say held them.
 
 In the same run the largest transactions held the checkpoint for 3.45 s, where a quiet machine needs 1.2. We do not know why. A large commit is paced by ticks, so we guessed that late ticks slow it, and tried a pace by the clock, and that with three times the bytes too.
 On eight cores at a load of 250, the first three such commits reached a sparse reader in 3.2 to 6.7 s before, and in 4.3 to 7.9 and 3.5 to 4.7 s with those changes. That decides nothing, since the cores were the limit, so the pace stays.

@@ -15,7 +15,7 @@ It did so once in CI and never in six runs on a quiet machine, where the greates
 A store read for all of a call's pushes before it answered any, and the sender gives up after a second. It then sent as many again, by up to three ways at once, while the store was still reading for the first call.
 A store has one call at a time to each peer, so every other transaction with a primary there waited too.
 
-**Wrong guesses.** We first suspected the split amid the large transactions, which both failures in CI lay close to, and then the machine's stolen time. The latter was indeed not counted as the machine's, and is now. It was not shown to have caused anything.
+**Wrong guesses.** We first suspected the split amid the large transactions, which both failures in CI lay close to, and then the machine's stolen time. The trial does not count that as the machine's, but it was not shown to have caused anything.
 
 **Options.**
 
@@ -24,6 +24,6 @@ A store has one call at a time to each peer, so every other transaction with a p
 - **A limit on the time.** After 100 ms of reading, the store promises nothing for the rest, which is an answer that every release understands. It reads first for the locks that hold the checkpoint lowest, so the same ones are not left out again. Pushes with one primary share their iterators.
 
 **Measured.** The old and the new build ran side by side on the same crowded cores, with eight sieges each. The old had five calls time out, and held the checkpoint for 6.34 s, or 2.75 s without what the machine took.
-The new had none, and held it for 3.73 and 1.21 s. The limit and the shared iterators were not timed apart.
+The new had none, and held it for 3.73 and 1.21 s. The new build's trial also took off stolen time, so compare the first figures. The limit and the shared iterators were not timed apart.
 
 **Tests.** `TestACallThatRunsOutOfTimeHasReadThePushesThatAreFurthestBehind`, `TestPushesThatShareACursorGetTheAnswersThatTheyWouldAlone` and `TestLocksAreEndedThoughEachCallOfPushesHasTimeForOnlyOneRead`. The simulation leaves some pushes unread.

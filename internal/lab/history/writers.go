@@ -54,7 +54,6 @@ type Strain struct {
 	Interval
 	// Lost is the greatest of how long the nodes waited for a core on average, how long the
 	// process that carries their traffic did, and how long the disk was overdue with a sync.
-	// The first two include the time that the host of a virtual machine stole.
 	Lost time.Duration
 }
 

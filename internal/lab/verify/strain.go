@@ -49,7 +49,6 @@ func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*
 		were, length := cores, strain.Return-began
 		cores = readCores()
 		strain.Lost = forWantOfCores(max(strain.Lost, lostBetween(before, own, length)), cores.idle-were.idle, length)
-		strain.Lost = withStolen(strain.Lost, cores.busy-were.busy, cores.stolen-were.stolen, length)
 		strain.Lost = max(strain.Lost, strain.Return-syncing-usualSync)
 		r.Update(func(h *history.History) { h.Strains = append(h.Strains, strain) })
 		began = strain.Return
@@ -61,12 +60,6 @@ func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*
 // idle cores to wake, so none counts if the cores were idle for the whole interval between them.
 func forWantOfCores(waited, idle, interval time.Duration) time.Duration {
 	return time.Duration(float64(waited) * min(max(1-float64(idle)/float64(interval), 0), 1))
-}
-
-// withStolen adds what the host of a virtual machine took to the time that was lost in an interval. The kernel
-// takes a thread to be running meanwhile, so none of that shows as waiting. It slows the rest of the interval by its share.
-func withStolen(lost, busy, stolen, interval time.Duration) time.Duration {
-	return lost + time.Duration(float64(interval-lost)*float64(stolen)/float64(max(busy+stolen, interval)))
 }
 
 // coreTimes are sums over some cores. A core's time is stolen while it has work, and its host runs something else.

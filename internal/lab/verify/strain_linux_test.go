@@ -51,23 +51,6 @@ func TestWaitingBesideAnIdleCoreIsNotExcused(t *testing.T) {
 	}
 }
 
-func TestTimeThatTheHostStealsIsExcusedByItsShare(t *testing.T) {
-	const second = time.Second
-	for _, c := range []struct {
-		name                     string
-		lost, busy, stolen, want time.Duration
-	}{
-		{"nothing is stolen", second / 4, 8 * second, 0, second / 4},
-		{"a quarter of eight cores is stolen", 0, 6 * second, 2 * second, second / 4},
-		{"half is stolen of the half that is not spent waiting", second / 2, 4 * second, 4 * second, 3 * second / 4},
-		{"the nodes hang, and half of the little that they do is stolen", 0, second / 100, second / 100, second / 100},
-	} {
-		if got := withStolen(c.lost, c.busy, c.stolen, second); got != c.want {
-			t.Errorf("if %s, %s is excused, want %s", c.name, got, c.want)
-		}
-	}
-}
-
 func TestOnlyTheCoresThatWeMayUseAreCounted(t *testing.T) {
 	const stat = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 7 7 7 7 7 7 7 7 0 0\ncpu1 1 2 4 10 20 8 16 50 0 0\nintr 5\n"
 	want := coreTimes{busy: 310 * time.Millisecond, idle: 300 * time.Millisecond, stolen: 500 * time.Millisecond}
