@@ -154,3 +154,10 @@ These came in two runs of CI at load averages of 400 and more. None was a wrong 
 `TestNoMemberIsRemovedWhileTheThirdIsAway` asked once for a removal, and required the refusal that too few nodes have answered. A node first gives itself half a second to confirm its quorum, and once refused for that instead, with a timeout.
 A real node asks again, and so does the test now. A request that is granted still fails it at once, and it now also checks that the member stays. `TestARunningNodeIsNotRemovedOnAnothersWord` had the same race.
 With the first confirmation made to time out, both failed before this change and pass after it.
+
+## A lone writer's only transaction
+
+`TestTheHarshScenariosPlayAndAreChecked/hot-key` failed once in a full run. It requires that the scenario's lone writer commits at least once, and gives it two seconds in which to begin.
+On the crowded machine ordinary commits took 1.3 s at the median and up to 4.2 s just then. The writer began one transaction, which did not commit. The history was clean, and the measured stalls came to 0.56 s, where a second allows another try.
+
+The test runs seven clusters at once, and had booked its mean of 1.9 cores. We raised that to twelve by hand in `costs.txt`, so that less runs beside it, and `make test-costs` will undo that. It is no fix: the writer should go on until it has committed.
