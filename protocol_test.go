@@ -53,11 +53,15 @@ var gated = map[string]string{
 	"Control.SinkReceipts":          "capture/serve/sink_records.go",
 	"Feed.SinkReceipts":             "capture/serve/sink_records.go",
 	"SinkReport.activity":           "control/sink_records.go",
+	"SinkEntry.way_for":             "control/sink_records.go",
+	"SinkEntry.way_until":           "control/sink_records.go",
 	"Control.AttendSink":            "capture/serve/sink_records.go",
 	"Feed.AttendSink":               "capture/serve/sink_records.go",
 	"Control.ManageSinks":           "capture/serve/sink_records.go",
 	"Feed.ManageSinks":              "capture/serve/sink_records.go",
 	"Feed.SinkOrders":               "capture/serve/sink_records.go",
+
+	"HistoryRequest.Kind.KIND_PREVIOUS": "capture/serve/previous.go",
 
 	// All of these follow from the setting of the log of decisions.
 	"OracleRecord.decision_log":          "control/decision_log.go",
@@ -83,7 +87,7 @@ var gated = map[string]string{
 var ofClients = []string{
 	"FeedNode.zone",
 	"FeedRequest.interval_ms", "FeedRequest.after_ts", "FeedRequest.after_key", "FeedBatch.skipped", "FeedRequest.slots", "Feed.ReportToGroup",
-	"FeedBatch.snapshot", "FeedRequest.if_new", "FeedRequest.confirmed",
+	"FeedBatch.snapshot", "FeedBatch.warning", "FeedRequest.if_new", "FeedRequest.confirmed",
 	"FeedNowResponse.recovered", "FeedNowResponse.recoveries_unknown",
 }
 

@@ -85,7 +85,7 @@ type Config struct {
 	// Cluster is for a server that is part of the cluster, as a capture node is, and returns the id of that.
 	// Without it, a Client reads only the cluster that answers first, and not even a restored copy of that.
 	Cluster func() uint64
-	// Log hears of reconnects and of new consumers. Nil is silent.
+	// Log hears of reconnects, of new consumers and of the nodes' warnings. Nil is silent.
 	Log *slog.Logger
 }
 

@@ -22,6 +22,7 @@ type connection struct {
 	newConsumer bool
 	withRows    bool
 	lostRanges  bool
+	warning     string
 	first       []captureNode // One for each shard.
 	races       []*race       // The same, or none.
 	batches     chan Batch
@@ -90,7 +91,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 			// The first stream settles the default for the others. It has checked
 			// the history of all the keys, so they need not.
 			conn.from, conn.history, conn.newConsumer, conn.lostRanges = s.from, s.history, s.newConsumer, s.lostRanges
-			conn.withRows = s.withRows
+			conn.withRows, conn.warning = s.withRows, s.warning
 			req.From, req.History = new(uint64(s.from)), ""
 		}
 		if streams[i] = s; races {

@@ -94,6 +94,9 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	if r.noteLoaded != nil && (at.inSnapshot || at.roll.active) {
 		c.unloaded.Store(o.Consumer, r.from)
 	}
+	if conn.warning != "" {
+		c.cfg.Log.Warn(conn.warning)
+	}
 	if r.newConsumer && !o.Sink {
 		c.cfg.Log.Warn("this consumer is new, and has acknowledged nothing yet; if its name is misspelt, remove it with `rangefeed consumer delete`",
 			"consumer", o.Consumer, "from", r.from)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -22,16 +23,33 @@ type (
 type SinkDefinition struct {
 	Settings        string
 	Tables, Columns map[string]string
+	// OrdersFrom is when its destination began. Earlier orders to reload or retire were for another of the same name.
+	OrdersFrom Timestamp
 }
 
-// AttendSink reports whether the sink of a consumer is to pause. If as is the latest owner's report, the cluster also keeps a definition that is not nil.
-func (c *Client) AttendSink(ctx context.Context, as SinkReport, definition *SinkDefinition) (paused bool, _ error) {
+// A SinkAttendance is what the cluster wants of one process of a sink.
+type SinkAttendance struct {
+	Paused bool
+	// GiveWay is for how much longer a later process has asked this one to commit nothing.
+	GiveWay time.Duration
+}
+
+// AttendSink asks what the sink of a consumer is to do. If as is the latest owner's report, the cluster also keeps a definition that is not nil.
+func (c *Client) AttendSink(ctx context.Context, as SinkReport, definition *SinkDefinition) (SinkAttendance, error) {
 	req := &pb.AttendSinkRequest{Run: as.run()}
 	if d := definition; d != nil {
 		req.Definition = &pb.SinkDefinition{Settings: d.Settings, Tables: d.Tables, Columns: d.Columns}
+		req.OrdersFrom = uint64(d.OrdersFrom)
 	}
 	resp, err := call(ctx, c, pb.FeedClient.AttendSink, req)
-	return resp.GetPaused() != 0, orNoSinkOrders(err)
+	return SinkAttendance{resp.GetPaused() != 0, time.Duration(resp.GetGiveWayMs()) * time.Millisecond}, orNoSinkOrders(err)
+}
+
+// AskForWay asks the processes of a consumer's sink that started before some time to commit nothing for a while, of at most a minute.
+func (c *Client) AskForWay(ctx context.Context, name string, started Timestamp, while time.Duration) error {
+	req := &pb.AttendSinkRequest{Run: SinkReport{Name: name, Started: started}.run(), WantsWayMs: uint32(min(while, pb.MaxSinkWay).Milliseconds())}
+	_, err := call(ctx, c, pb.FeedClient.AttendSink, req)
+	return orNoSinkOrders(err)
 }
 
 // Sinks returns the sink of a name, if there is one, or all if the name is empty. Like the next three, it needs an admin's certificate.

@@ -47,23 +47,25 @@ type stream struct {
 	withRows bool
 	// lostRanges says that from lies before a loss of ranges, which the request has accepted.
 	lostRanges bool
+	warning    string
 	grpc       grpc.ClientStream
 	ctx        context.Context
 	fail       context.CancelCauseFunc
 	// watchdog runs only while waiting for the node, never for a slow caller.
-	watchdog     *time.Timer
-	waitingSince atomic.Pointer[time.Time] // Nil unless it runs.
-	shared       *traffic
-	own          atomic.Bool // It does not use the shared connection.
-	raced        bool        // It is a leg of a race.
-	outpaced     atomic.Bool // A twin would do better, and the race has yet to hear of that.
-	rivalled     atomic.Bool // Another stream is in a race with it.
-	stuckFor     int         // Heartbeats since the last checkpoint or row.
-	ended        bool
-	lateness     lateness
-	delivery     delivery
-	hadRows      bool          // Since the last heartbeat.
-	probing      chan struct{} // Holds a token while other nodes are being asked.
+	watchdog       *time.Timer
+	waitingSince   atomic.Pointer[time.Time] // Nil unless it runs.
+	shared         *traffic
+	own            atomic.Bool // It does not use the shared connection.
+	raced          bool        // It is a leg of a race.
+	outpaced       atomic.Bool // A twin would do better, and the race has yet to hear of that.
+	rivalled       atomic.Bool // Another stream is in a race with it.
+	stuckFor       int         // Heartbeats since the last checkpoint or row.
+	nodeCheckpoint Timestamp   // In the last heartbeat.
+	ended          bool
+	lateness       lateness
+	delivery       delivery
+	hadRows        bool          // Since the last heartbeat.
+	probing        chan struct{} // Holds a token while other nodes are being asked.
 }
 
 // openStream returns once the node has accepted req.
@@ -95,7 +97,7 @@ func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (_ *st
 	case first.From == nil || req.From != nil && first.GetFrom() != req.GetFrom():
 		return nil, broken("%s did not start where it was asked to", address)
 	}
-	s.from, s.history = Timestamp(first.GetFrom()), first.GetHistory()
+	s.from, s.history, s.warning = Timestamp(first.GetFrom()), first.GetHistory(), first.GetWarning()
 	s.newConsumer, s.withRows, s.lostRanges = first.GetNewConsumer(), first.GetSnapshot(), first.GetLostRanges()
 	return s, nil
 }
@@ -205,9 +207,10 @@ func (s *stream) next() (Batch, error) {
 
 // leaveIfBehind fails the stream if the same keys can be had from nodes that
 // are further on. A node cut off from the stores is then left, while a
-// checkpoint that is stuck everywhere causes no reconnects.
+// checkpoint that is stuck everywhere causes no reconnects. Nor does a node that is at work on a long backlog.
 func (s *stream) leaveIfBehind(checkpoint Timestamp) {
-	if len(s.probing) > 0 {
+	advanced := checkpoint > s.nodeCheckpoint
+	if s.nodeCheckpoint = checkpoint; len(s.probing) > 0 || advanced && s.catchingUp(checkpoint) {
 		return
 	}
 	better := func(nodes []captureNode) bool {

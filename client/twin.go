@@ -12,6 +12,9 @@ const (
 	trailingBy = 200 * time.Millisecond
 	// While checkpoints come late, the pause between two looks at the twin doubles up to maxTwinPause.
 	maxTwinPause = 5 * time.Second
+	// A reader that is catching up leaves its node once it has gained nothing for catchUpPatience. A node that reads
+	// from the stores of a large cluster takes seconds to gather speed, and another would have to begin again.
+	catchUpPatience = 30 * time.Second
 )
 
 var errTrailing = errors.New("the node's checkpoints trail those of another node of its shard")
@@ -55,6 +58,23 @@ type delivery struct {
 	// The stream has waited so long for its node since the last look.
 	waited time.Duration
 	since  time.Time
+	// best is the least deficit since the reader has been waiting for its node, which it had at bestAt. Only the looks use them.
+	best   time.Duration
+	bestAt time.Time
+}
+
+// losesGround takes the deficit at a look, and reports whether the node sends too slowly for a starved reader.
+func (d *delivery) losesGround(deficit time.Duration, starved bool, now time.Time) bool {
+	before := time.Duration(d.deficit.Swap(int64(deficit)))
+	if !starved || before < liveWithin || deficit < d.best {
+		d.best, d.bestAt = deficit, now
+	}
+	return starved && before > behindBy && deficit > before && (before < liveWithin || now.Sub(d.bestAt) > catchUpPatience)
+}
+
+// catchingUp reports whether the stream is so far short of its node's checkpoint that it does not matter whether another's is a little further on.
+func (s *stream) catchingUp(node Timestamp) bool {
+	return !s.conn.snapshot && node.Sub(max(s.from, Timestamp(s.delivery.checkpoint.Load()))) > liveWithin
 }
 
 // noteCheckpoint fails the stream if checkpoints have become late, and a twin would do better.
@@ -88,9 +108,11 @@ func (s *stream) trailsTwin(starved bool) bool {
 	if twin == 0 {
 		return false
 	}
-	deficit := twin.Sub(Timestamp(s.delivery.checkpoint.Load()))
-	if before := time.Duration(s.delivery.deficit.Swap(int64(deficit))); starved && before > behindBy && deficit > before {
+	if s.delivery.losesGround(twin.Sub(Timestamp(s.delivery.checkpoint.Load())), starved, time.Now()) {
 		return true
+	}
+	if s.catchingUp(own) {
+		return false
 	}
 	if twin > own.Add(trailingBy) { // All checkpoints may leap between two nodes' answers, but hardly twice in a row.
 		own, twin = s.compareWithTwins()

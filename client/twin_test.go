@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,14 +71,22 @@ func TestAStreamLeavesANodeThatKeepsUpButSendsTooSlowly(t *testing.T) {
 }
 
 func leaveForTwin(t *testing.T, ownShare float64) {
+	err := readFirst(t, pacedNode{began: time.Now(), share: ownShare}, pacedNode{began: time.Now(), share: 1})
+	if left, ok := errors.AsType[*nodeError](err); !ok || !errors.Is(left.err, errTrailing) {
+		t.Errorf("the stream ended with: %v", err)
+	}
+}
+
+// readFirst reads a stream from the first of some nodes of one shard, and returns why it has ended.
+func readFirst(t *testing.T, nodes ...pb.FeedServer) error {
 	var addresses []string
-	for _, share := range []float64{ownShare, 1} {
+	for _, node := range nodes {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
 		server := grpc.NewServer()
-		pb.RegisterFeedServer(server, pacedNode{began: time.Now(), share: share})
+		pb.RegisterFeedServer(server, node)
 		go func() { _ = server.Serve(l) }()
 		t.Cleanup(server.Stop)
 		addresses = append(addresses, l.Addr().String())
@@ -93,7 +103,65 @@ func leaveForTwin(t *testing.T, ownShare float64) {
 	for err == nil {
 		_, err = s.next()
 	}
-	if left, ok := errors.AsType[*nodeError](err); !ok || !errors.Is(left.err, errTrailing) {
-		t.Errorf("the stream ended with: %v", err)
+	return err
+}
+
+func TestAReaderThatIsCatchingUpGivesItsNodeTimeToGatherSpeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		deficit  func(elapsed time.Duration) time.Duration
+		leavesAt time.Duration
+	}{
+		"a live reader falls behind":             {func(d time.Duration) time.Duration { return d }, 2 * time.Second},
+		"a backlog grows for good":               {func(d time.Duration) time.Duration { return time.Minute + d }, catchUpPatience + time.Second},
+		"a backlog grows for 10 s, then shrinks": {func(d time.Duration) time.Duration { return time.Hour - (d - 10*time.Second).Abs() }, 0},
+		"a backlog shrinks by leaps":             {func(d time.Duration) time.Duration { return time.Hour + d - 3*d.Truncate(20*time.Second) }, 0},
+	} {
+		var d delivery
+		var leftAt time.Duration
+		for elapsed := time.Duration(0); elapsed < 3*time.Minute && leftAt == 0; elapsed += time.Second {
+			if d.losesGround(c.deficit(elapsed), true, time.Unix(1<<30, 0).Add(elapsed)) {
+				leftAt = elapsed
+			}
+		}
+		if leftAt != c.leavesAt {
+			t.Errorf("%s: it left after %s, want %s", name, leftAt, c.leavesAt)
+		}
+	}
+}
+
+// A replayingNode is an hour ahead of its feed, which gains nothing. Its twin is a second further on.
+type replayingNode struct {
+	pb.UnimplementedFeedServer
+	checkpoint Timestamp
+	cutOff     bool
+	asked      *atomic.Int64
+}
+
+func (n replayingNode) Describe(context.Context, *pb.FeedDescribeRequest) (*pb.FeedNode, error) {
+	n.asked.Add(1)
+	return &pb.FeedNode{ClusterId: 1, Checkpoint: uint64(n.checkpoint)}, nil
+}
+
+func (n replayingNode) Read(_ *pb.FeedRequest, stream pb.Feed_ReadServer) error {
+	from, own := uint64(n.checkpoint.Add(-time.Hour)), uint64(n.checkpoint)
+	err := stream.Send(&pb.FeedBatch{From: &from})
+	for ; err == nil && (n.cutOff || n.asked.Load() < 6); time.Sleep(10 * time.Millisecond) {
+		if from++; !n.cutOff {
+			own++
+		}
+		err = errors.Join(stream.Send(&pb.FeedBatch{Checkpoint: &pb.FeedCheckpoint{Ts: from}}), stream.Send(&pb.FeedBatch{Heartbeat: &pb.FeedHeartbeat{NodeCheckpoint: own}}))
+	}
+	return stream.Send(&pb.FeedBatch{End: true})
+}
+
+// The other node would have to begin the scans of the backlog again. The feed ends once the stream has compared the two nodes three times.
+func TestAStreamThatIsFarBehindLeavesOnlyANodeThatStandsStill(t *testing.T) {
+	t.Parallel()
+	for _, cutOff := range []bool{false, true} {
+		now, asked := timestamp.At(time.Now()), new(atomic.Int64)
+		err := readFirst(t, replayingNode{checkpoint: now, cutOff: cutOff, asked: asked}, replayingNode{checkpoint: now.Add(time.Second), asked: asked})
+		if left, ok := errors.AsType[*nodeError](err); cutOff && (!ok || !errors.Is(left.err, errBehind)) || !cutOff && !errors.Is(err, io.EOF) {
+			t.Errorf("with a node that is cut off (%v), the stream ended with: %v", cutOff, err)
+		}
 	}
 }

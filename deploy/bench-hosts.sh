@@ -26,7 +26,7 @@ Sizes:
   --ranges-per-store N   (375)
   --rate-per-store N     commits offered each second (625)
   --control-hosts N      1 or 3 (3)
-  --shards N             of capture, each with two nodes (one for each 100 stores)
+  --shards N             of capture (one for each 100 stores). Each has two nodes, or with --zones one in each zone
   --capture-hosts N      (one for each shard)
   --capture-disk SIZE    for each capture node (3GiB)
   --capture-memory SIZE  for each capture node (its default)
@@ -51,7 +51,7 @@ Phases, in seconds and in this order. Multiples of 5 fit the readings of CPU and
                          and then all do. There are 15 s to recover from each. Offer 70% of N otherwise
   --overload S           one and a half times the load is offered. There are 15 s to recover
   --splits S             5,000 splits a minute
-  --locks S              old and orphaned locks
+  --locks S              old and orphaned locks. There are 15 s to recover before a further fault
   --lost-oracle S        the oracle's node is frozen, and stays so
   --lost-rack S          the stores of the second rack are killed, and stay down
   --lost-zone S          all nodes of the oracle's zone are killed, and stay down. It needs --zones,
@@ -109,6 +109,7 @@ read_arguments() {
 lay_out() {
 	rate=$((stores * rate_per_store)) ranges=$((stores * ranges_per_store)) racks=$(ceil "$stores" "$stores_per_rack")
 	((shards)) || shards=$(ceil "$stores" 100)
+	capture_nodes=$(((2 + zones) * shards))
 	((capture_hosts)) || capture_hosts=$shards
 	((consumer_hosts)) || consumer_hosts=$((shards < 3 ? shards : 3))
 	first_capture=$control_hosts
@@ -130,8 +131,8 @@ lay_out() {
 		addresses+=("${hosts[i]}:$control_port") peer_addresses+=("${hosts[i]}:$peer_port")
 	done
 	control=$(commas "${addresses[@]}") peers=$(commas "${peer_addresses[@]}") captures=()
-	for ((i = 0; i < 2 * shards; i++)); do
-		captures+=("${hosts[first_capture + i * capture_hosts / (2 * shards)]}:$((capture_port + i))")
+	for ((i = 0; i < capture_nodes; i++)); do
+		captures+=("${hosts[first_capture + i * capture_hosts / capture_nodes]}:$((capture_port + i))")
 	done
 }
 
@@ -162,6 +163,7 @@ plan_phases() {
 	add_phase after-overload $((overload ? recovery_seconds : 0)) 0
 	add_phase splits "$splits" 0
 	add_phase locks "$locks" $((splits ? pause_seconds : 0))
+	add_phase after-locks $((locks && (lost_oracle || lost_rack || lost_zone) ? recovery_seconds : 0)) 0 # Orphans outlast their phase.
 	add_phase lost-oracle "$lost_oracle" $((splits || locks ? pause_seconds : 0))
 	add_phase lost-rack "$lost_rack" $((splits || locks || lost_oracle ? pause_seconds : 0))
 	add_phase lost-zone "$lost_zone" "$pause_seconds"
@@ -311,7 +313,7 @@ start_parts() {
 		((partitions == 1)) || reading+=(--partition "$((reader % partitions))/$partitions")
 		((!stall || i != ${#consumers[@]} - 1)) || reading+=(--stall "${window[stalled]}")
 		launch_part "$(reader_name "$reader")" consume --name "${consumers[i]}" --grace "${grace_seconds}s" "${reading[@]}" \
-			--capture "$(commas "${captures[@]}")" --prefer $(((i / 2 + i % 2 * shards) % (2 * shards)))
+			--capture "$(commas "${captures[@]}")" --prefer $((zones ? i * shards : (i / 2 + i % 2 * shards) % capture_nodes))
 	done
 	for ((i = 0; i < generators; i++)); do
 		((index == first_load + i % load_hosts)) || continue
@@ -331,9 +333,8 @@ cpu_ticks() { awk '/^cpu / { print $2+$3+$4+$5+$6+$7+$8+$9, $5+$6, $9 }' /proc/s
 
 # keep_readings writes down, every few seconds of the run, what the kernel has counted and the nodes' metrics.
 keep_readings() {
-	local second name every=$reading_seconds
-	[[ $role != control ]] || every=1
-	for ((second = 0; second <= duration; second += every)); do
+	local second name
+	for ((second = 0; second <= duration; second += reading_seconds)); do
 		sleep_until "$second"
 		{
 			echo "@ $second $(date +%s%3N)"
@@ -480,12 +481,12 @@ report() {
 	local results=$work/gathered/results files name windows=() status=0
 	local wanted=$((generators + ${#consumers[@]} * partitions + 1 + ${#hosts[@]}))
 	until files=("$results"/*) && ((${#files[@]} >= wanted || $(date +%s) > results_due + 20)); do sleep 0.2; done
-	for name in warm-up steady profiled stalled catching-up overload after-overload "${overloads[@]}" "${overloads[@]/#/after-}" lost-oracle lost-rack lost-zone; do # The generators name the other windows.
+	for name in warm-up steady profiled stalled catching-up overload after-overload after-locks "${overloads[@]}" "${overloads[@]/#/after-}" lost-oracle lost-rack lost-zone; do # The generators name the other windows.
 		[[ ! ${window[$name]-} ]] || windows+=(--window "$name=${window[$name]}")
 	done
 	{
 		"$binary" bench merge "$results"/*.gz "${windows[@]}" --json --plot "$out/lag.svg" 2>&1 >"$work/report.json" \
-			--cluster "$stores stores in $racks racks, $ranges ranges, $((2 * shards)) capture nodes, $generators generators, ${#hosts[@]} hosts" || status=$?
+			--cluster "$stores stores in $racks racks, $ranges ranges, $capture_nodes capture nodes, $generators generators, ${#hosts[@]} hosts" || status=$?
 		echo
 		describe_hosts "$results"/host*.txt
 		for name in watch $(for ((i = 0; i < ${#consumers[@]} * partitions; i++)); do reader_name "$i"; done); do

@@ -34,7 +34,7 @@ func refusesToOpen(t *testing.T, d sink.Destination, saying string) {
 func (o openSearchSystem) table(t *testing.T, url, description string) sink.Destination {
 	set, err := tables.Parse([]byte("tables: {" + description + "}"))
 	must(t, err)
-	d, err := opensearch.New(opensearch.Config{URL: url, Tables: set})
+	d, err := opensearch.New(opensearch.Config{URL: url, Tables: set, ColumnsInPlace: true})
 	must(t, err)
 	return d
 }
@@ -66,10 +66,14 @@ func sharedAlias(t *testing.T, o openSearchSystem) {
 	h := takeOver(t, o.destination(t, "shared"), "only")
 
 	// A snapshot that is restored under another name has all of the index's aliases.
-	var indexes map[string]struct{ Aliases map[string]any }
+	var indexes map[string]struct {
+		Aliases map[string]struct {
+			Hidden bool `json:"is_hidden"`
+		}
+	}
 	must(t, o.call("GET", "/shared-storage/_alias", nil, &indexes))
-	for alias := range indexes["shared-storage"].Aliases {
-		must(t, o.call("PUT", "/shared-v1/_alias/"+alias, nil, nil))
+	for alias, definition := range indexes["shared-storage"].Aliases {
+		must(t, o.call("POST", "/_aliases", fmt.Appendf(nil, `{"actions":[{"add":{"index":"shared-v1","alias":%q,"is_hidden":%t}}]}`, alias, definition.Hidden), nil))
 	}
 	if err := h.apply(10, del(10, "a")); err == nil || errors.As(err, new(*sink.RefusedError)) {
 		t.Errorf("got %v, want an error that is no refusal", err)

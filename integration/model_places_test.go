@@ -66,7 +66,7 @@ var modelServers = map[string]func(*testing.T) modelKinds{
 	"OpenSearch": func(t *testing.T) modelKinds {
 		o := startOpenSearch(t)
 		return modelKinds{"search": func(s *story) modelPlace {
-			s.Cleanup(func() { _ = o.call("DELETE", "/"+s.name+"_*", nil, nil) }) // A node has room for only so many shards.
+			s.Cleanup(func() { _ = o.call("DELETE", "/"+s.name+"_*?expand_wildcards=all", nil, nil) }) // A node has room for only so many shards.
 			return &modelIndexes{s, o}
 		}}
 	},
@@ -510,7 +510,8 @@ func (o *modelIndexes) search(indexes, query string) (sources []string) {
 			}
 		}
 	}
-	must(o.s, o.server.call("POST", "/"+indexes+"/_refresh", nil, nil), o.server.call("POST", "/"+indexes+"/_search", []byte(`{"size":100,"query":`+query+`}`), &page))
+	const hiddenToo = "?expand_wildcards=open,hidden"
+	must(o.s, o.server.call("POST", "/"+indexes+"/_refresh"+hiddenToo, nil, nil), o.server.call("POST", "/"+indexes+"/_search"+hiddenToo, []byte(`{"size":100,"query":`+query+`}`), &page))
 	for _, hit := range page.Hits.Hits {
 		sources = append(sources, string(hit.Source))
 	}

@@ -92,17 +92,19 @@ func TestCuredLettersLeaveRoomForThoseOfAFillInParquet(t *testing.T) {
 }
 
 func curedLettersInOpenSearch(t *testing.T, o openSearchSystem) {
-	curedLettersAndAFill(t, "opensearch", "--url", o.URL)
+	curedLettersAndAFill(t, "opensearch", "--url", o.URL, "--columns-in-place")
 	o.expectCounts(t, "filled_invoices", map[string]int{"amount:1.005 AND miles:1": 1000, "*:*": 1001})
 }
 
-func curedLettersAndAFill(t *testing.T, kind, flag, place string) {
+func curedLettersAndAFill(t *testing.T, kind string, flags ...string) {
 	l, dir := startLab(t), t.TempDir()
 	sync := func(columns string) {
 		file := filepath.Join(dir, "tables.yaml")
 		must(t, os.WriteFile(file, []byte(`tables: {filled_invoices: {prefix: filled/invoice/, columns: {`+columns+`}}}`), 0o600))
-		l.rangefeed(t, "sink", kind, "--name", "filled", flag, place, "--tables", file, "--dead-letter",
-			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, 0, "")
+		l.rangefeed(t, append([]string{
+			"sink", kind, "--name", "filled", "--tables", file, "--dead-letter",
+			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String(),
+		}, flags...)...).expectExit(t, 0, "")
 	}
 	writes := map[string]string{"filled/invoice/15": `{"amount":1,"miles":"far"}`}
 	for id := 1000; id < 2000; id++ {

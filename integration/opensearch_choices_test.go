@@ -198,7 +198,7 @@ func (o openSearchSystem) mapInexactly(t *testing.T, name string, types map[stri
 
 func inexactCellsAdvice(t *testing.T, o openSearchSystem, l *lab) {
 	run := func(name, index, columns string, flags ...string) *process {
-		return l.searchUntil(t, o, fmt.Sprintf(`pings: {prefix: ping/, index: %s, columns: {%s}}`, index, columns), l.now(t), append(flags, "--name", name)...)
+		return l.searchUntil(t, o, fmt.Sprintf(`pings: {prefix: ping/, index: %s, columns: {%s}}`, index, columns), l.now(t), append(flags, "--name", name, "--columns-in-place")...)
 	}
 	const finer = `at:{"2027-01-01T04:00:00.0001Z" TO *}`
 	must(t, l.commit(t.Context(), map[string]string{"ping/1": `{"at":"2027-01-01T04:00:00.0009Z","url":"` + strings.Repeat("x", 11_000) + `"}`}))

@@ -48,7 +48,7 @@ func undeclaredFields(t *testing.T, o openSearchSystem) {
 		"untyped/2": `{"pallets":"10","answer":10,"due":"2027-03-01","origin":"Los Angeles","id":9007199254740993,"kg":12.75,"paid":true}`,
 	}))
 	run := func(columns string) {
-		l.searchUntil(t, o, `untyped: {prefix: untyped/, columns: {`+columns+`}}`, l.now(t)).expectExit(t, 0, "")
+		l.searchUntil(t, o, `untyped: {prefix: untyped/, columns: {`+columns+`}}`, l.now(t), "--columns-in-place").expectExit(t, 0, "")
 	}
 	words := map[string]int{
 		"*:*": 2, "fresno": 1, "Los": 2, `"Los Banos"`: 1, `"Banos Reno"`: 0, "Fres*": 1, "origin": 0, "12.75": 1, "9007199254740993": 1, "9007199254740992": 0, `"2027-03-01"`: 1, "true": 1,

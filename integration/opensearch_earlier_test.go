@@ -49,7 +49,7 @@ func guessedIndexes(t *testing.T, o openSearchSystem, l *lab) {
 
 		var before, after any
 		must(t, o.call("GET", "/"+name+"-storage", nil, &before))
-		l.searchUntil(t, o, table, l.now(t), "--name", "byhand").expectExit(t, 1, "such as "+name+"_v2, a column or a template for each field that your searches name, and --replace "+name+"="+name)
+		l.searchUntil(t, o, table, l.now(t), "--name", "byhand").expectExit(t, 1, "such as v2_"+name+", a column or a template for each field that your searches name, and --replace "+name+"="+name)
 		if must(t, o.call("GET", "/"+name+"-storage", nil, &after)); fmt.Sprint(before) != fmt.Sprint(after) {
 			t.Errorf("the refused index was %v, and is %v", before, after)
 		}

@@ -38,13 +38,17 @@ func (f filling) open(index uint32, more string) *hand {
 	return h
 }
 
+func (filling) session(d sink.Destination, index uint32) sink.Session {
+	return sink.Session{
+		Name: "byhand", Partition: client.Partition{Index: index, Of: 2}, Schema: d.Needs().Schema,
+		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(uint32, sink.Progress) error { return nil },
+	}
+}
+
 // openAt returns the error of the filling.
 func (f filling) openAt(address string, index uint32, more string) (*hand, error) {
 	d := f.o.table(f.T, address, fmt.Sprintf(`%s: {prefix: "", columns: {at: timestamp%s}}`, f.name, more))
-	w, p, err := d.Open(f.Context(), sink.Session{
-		Name: "byhand", Partition: client.Partition{Index: index, Of: 2}, Schema: d.Needs().Schema,
-		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(uint32, sink.Progress) error { return nil },
-	})
+	w, p, err := d.Open(f.Context(), f.session(d, index))
 	must(f, err)
 	f.Cleanup(w.Close)
 	if p.Version == 0 {
@@ -79,7 +83,7 @@ func (f filling) expectRefusals(alias string) {
 func (f filling) expectOneIndex() {
 	f.Helper()
 	var indexes map[string]any
-	if must(f, f.o.call("GET", "/"+f.name+"*/_alias", nil, &indexes)); len(indexes) != 1 {
+	if must(f, f.o.call("GET", "/"+f.name+"*/_alias?expand_wildcards=all", nil, &indexes)); len(indexes) != 1 {
 		f.Errorf("the table has the indexes %v", indexes)
 	}
 }

@@ -205,7 +205,7 @@ func TestOpenSearch(t *testing.T) {
 		copyWith := func(url, columns string) *hand {
 			set, err := tables.Parse([]byte(`tables: {inside: {prefix: "", columns: {` + columns + `}}}`))
 			must(t, err)
-			d, err := opensearch.New(opensearch.Config{URL: url, Tables: set})
+			d, err := opensearch.New(opensearch.Config{URL: url, Tables: set, ColumnsInPlace: true})
 			must(t, err)
 			return takeOver(t, d, columns)
 		}
@@ -308,6 +308,8 @@ func TestOpenSearch(t *testing.T) {
 		"EveryRowOfAColumnIsCounted":                        everyRowOfAColumn,
 		"NameThatNoMappingCanHaveIsRefused":                 unguardableNames,
 		"NoSearchFindsADeletedKey":                          searchesPastTheAliases,
+		"PatternFindsNoPartOfALoad":                         patternAmidALoad,
+		"ColumnsChangeInPlaceOnlyOnRequest":                 columnsInPlaceOnlyOnRequest,
 		"TimeInAQueryIsReadToTheMillisecond":                finerTimes,
 		"NarrowPatternAmongVeryManyFieldsIsRefused":         narrowPatterns,
 		"AliasThatIsMadeAmidAFillHidesTheColumnToo":         aliasAmidAFill,

@@ -43,7 +43,12 @@ func TestEnginesThatReadParquetsDirectoryGetNoPartOfALoadOrAnEdit(t *testing.T) 
 	trial.write(100, 100, "0.005")
 	trial.declare(`amount: "decimal(13,3)"`)
 	trial.load("1/2")
-	refuse(duckDB) // It would round this partition's amounts to the type of the other's.
+	hours, _ := filepath.Glob(filepath.Join(table, "changes", "*", "*"))
+	if len(hours) == 0 {
+		t.Fatal("no hour has changes")
+	}
+	// It would round this partition's amounts to the type of the other's.
+	refuse(duckDB, append(duckDB[:2:2], `SELECT sum(amount) FROM '`+hours[0]+`/*.parquet'`))
 	trial.load("0/2")
 	expect("125.500")
 }

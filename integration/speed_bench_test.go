@@ -87,10 +87,23 @@ func BenchmarkVisible(b *testing.B) {
 		}
 	}
 	broker = outside.StartKafka(b).Addr
+	run("cold", watchKafka, "kafka", "--brokers", broker, "--topic-partitions=4")
 	run("kafka", watchKafka, "kafka", "--brokers", broker, "--topic-partitions=4")
-	// A real cluster has replicas in place of syncs.
+	run("single", watchKafka, "kafka", "--brokers", broker, "--topic-partitions=1")
+	// A real cluster may have replicas in place of syncs. The sink would have its own topics synced.
 	broker = outside.StartStockKafka(b, "", "").Addr
-	run("unsynced", watchKafka, "kafka", "--brokers", broker, "--topic-partitions=4", "--allow-lossy-topics")
+	c, err := kgo.NewClient(kgo.SeedBrokers(broker))
+	must(b, err)
+	defer c.Close()
+	for _, kind := range []string{"coldunsynced", "unsynced"} {
+		for i := range strings.Split(*benchIntervals, ",") {
+			name := fmt.Sprint(kind, i)
+			_, err := kadm.NewClient(c).CreateTopic(b.Context(), 4, 1, nil, name)
+			_, progressErr := kadm.NewClient(c).CreateTopic(b.Context(), 1, 1, map[string]*string{"cleanup.policy": new("compact")}, name+".progress."+name+".0")
+			must(b, err, progressErr)
+		}
+		run(kind, watchKafka, "kafka", "--brokers", broker, "--allow-lossy-topics")
+	}
 }
 
 // BenchmarkAgainstLoaders times a sink, from its start to its exit, beside a program that has the same changes in memory and promises nothing.

@@ -80,7 +80,9 @@ func (p postgresSystem) forget(t testing.TB, _, sink string, partition int) {
 	p.exec(t, fmt.Sprintf(`DELETE FROM %s_progress WHERE partition = %d`, sink, partition))
 }
 
-func (o openSearchSystem) tablesFlags() []string { return []string{"opensearch", "--url", o.URL} }
+func (o openSearchSystem) tablesFlags() []string {
+	return []string{"opensearch", "--url", o.URL, "--columns-in-place"}
+}
 
 func (o openSearchSystem) cells(t testing.TB, table, column string) map[string]string {
 	var page struct {

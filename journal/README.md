@@ -22,6 +22,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [admission](admission.md): a bound on each turn, and four designs for what an overloaded store refuses.
 - [the-writers-window](the-writers-window.md): calls beyond what ends in good time wait unsent in the writer.
 - [refusing-http-cheaply](refusing-http-cheaply.md): a node that is short of CPU refuses beneath its HTTP server, and why 90% of the peak is out of reach there.
+- [the-reference-load-again](the-reference-load-again.md): the headline figures, timed in turn with those of c8955f36.
+- [a-sudden-load](a-sudden-load.md): why a Go writer collapsed beyond the peak, with half of the machine idle.
 - [room-for-parts](room-for-parts.md): why starved stores closed their own window, and the oracle shed for stalls.
 - [a-beat-above-its-batch](a-beat-above-its-batch.md): less lag in a large cluster, with no more messages.
 - [the-plain-commit-call](the-plain-commit-call.md): one call without gRPC for all our writers, and what it saves.

@@ -43,7 +43,7 @@ With bins alone, sixteen workers still had the stores scan 6.4 times the gap, an
 
 ## Not done
 
-- **Previous values from the scan itself.** The version before a change is next to it, but a scan passes over old blocks. So each key's first change still needs a seek, and only hot keys would gain.
+- **Previous values from the scan itself.** We thought that only hot keys would gain, since a scan passes over old blocks. [That was wrong](#profiles-and-a-second-try).
 - **More than one core for a store's scans.** Ten stores on one machine would each take their share, from the writers.
 
 ## Figures
@@ -74,4 +74,74 @@ The readers of one spool drift apart, and the first to leave a spool deletes it 
 | Capture's peak, in MiB of its 2,048 | 1,489, 1,555, 1,495 | 1,489, 1,654, 1,678 | |
 
 So the savings in the stores' memory, which took a scan from about 10 to 6.5 µs on stores that had been restarted, do not show here. The guess that memory was their main cost was wrong for this case.
-A previous value costs 90 µs and not the roofline's 5. [An earlier run](previous-values.md) found the same, and put it down to the 24 layers of level 0. With a third as many changes, all of new keys and under ten seconds old, it was 10 to 19 µs, and 180,000 to 314,000 a second. No profile of the slow case has been taken.
+A previous value costs 90 µs and not the roofline's 5. [An earlier run](previous-values.md) found the same, and put it down to the 24 layers of level 0. With a third as many changes, all of new keys and under ten seconds old, it was 10 to 19 µs, and 180,000 to 314,000 a second.
+
+## Profiles, and a second try
+
+**It is no regression.** The 85,000 previous values a second of an earlier report came from 400,000 changes on seven cores. On this benchmark, in turn with the build above, `c8955f36` read 20,000, 50,000 and 40,000 previous values a second, and 219,000, 215,000 and 208,000 changes beyond the log.
+
+**The roofline above was wrong about previous values.** A lookup that misses Pebble's cache reads 8 KiB, clears fresh memory for it, checks it and unpacks it. That is about 20 µs with only two layers, before any seek in level 0.
+So one core cannot give 133,000 a second by lookups, however they are tuned. The keys must share their blocks, and a batch of 5,000 among a million versions shares none.
+
+These costs are of one engine with 1.2 million such changes, in single runs on a busy machine. [The program](backlogs-many-layers.patch) is kept. The engine had two layers for the first figures of the first row, and five for all the others.
+
+| One change at a time | µs for each value, before | After |
+|---|---|---|
+| A key counts as a miss only for its time off the core. Opening an iterator, or a collection, had set off 32 more lanes | 47 to 58, against 24 to 26 with no lanes | 21 to 34, against 18 to 31 |
+| A lookup passes over the tables that are newer than its changes | Not told apart from the noise, with three layers | |
+| **A scan gives the previous values,** over a quarter of the data | 18 to 31 | 4.4 to 8.8 |
+| The same over a twentieth | 18 to 31 | 9 to 11 |
+
+The scan has a second iterator, which walks from one change to the next where they are close, and otherwise searches as a lookup does. Its records go through slices and spools of their own.
+
+| Option | Why not |
+|---|---|
+| Put the previous value into the spool's record of the change | It would not serve changes that are still in the log, and every filter would have to keep two things in step |
+| Larger lookups | To share blocks they would need 100,000 keys, in memory, for each feed |
+| More than one core for a store's scans | It would multiply both rates, but the manual promises one core, so that commits stay quick |
+| **A second cursor, whose records are matched by timestamp and key** | Chosen. Any record may be missing, as in the log of previous values, and a lookup then gets it |
+
+**A wrong guess.** At first a feed went on with lookups whenever the scan had kept it waiting for a second, since the scan was ten times as fast and would overtake. It gave 37,000, 148,000 and 49,000 a second.
+A store serves calls in turn, and by our estimate a lookup's call took ten times as long as a scan's. So the scan got a tenth of the time. Now the two never run side by side.
+
+These are three alternating runs of `BenchmarkABacklogFromTheStores` on 32 quiet cores, with all the changes of this section and the next together. Rates are in thousands of changes a second.
+Each backlog was held to the stores' audit, and each previous value to the change before it. **Both goals are still missed.**
+
+| | Before (`f024a890`) | After (`e1a59950`) | Goal |
+|---|---|---|---|
+| With previous values | 27, 35, 38 | 115, 113, 94 | 400 |
+| The stores' µs for each | 130, 106, 97 | 25, 23, 32 | |
+| Beyond the log | 219, 234, 246 | 244, 229, 230 | 700 |
+| The same amid writes | 175, 209, 206 | 193, 220, 209 | |
+| A live reader's p99 meanwhile, in ms | 15.3, 10.3, 10.6 | 12.2, 10.8, 10.5 | |
+| Capture's peak, in MiB of its 2,048 | 1,698, 1,701, 1,719 | 1,457, 1,471, 1,430 | |
+
+A previous value still costs the stores three to five times what one scan does. These runs were not traced. In earlier ones, the first changes had mostly replaced nothing, so the slices that followed were made too wide, were cut short and were scanned again.
+The backlog is also so short that the first lookups and slices take a quarter of its time.
+
+**Why the plain backlog is still missed.** A trace showed 0.7 s for the first four slices, 1.0 s for a spool of 190 MB, 3.4 s for one of 590 MB, and 0.85 s to read that. The stores' one core is the limit while a spool fills.
+In a profile a change took 6.7 µs of it: 46% to fetch values that are kept apart, and 35% to step through blocks, which each of about eight scans reads again. Pebble keeps only five files of values open for an iterator, and these lay in about forty.
+The goal allows 4.3 µs, and a single scan of an idle engine took 2 to 3.
+
+## Among 400 stores
+
+On separate machines a stalled consumer [never caught up](bugs/a-backlog-among-400-stores-never-caught-up.md), for reasons that three stores cannot show. With those fixed, the limit should be the stores' one core.
+Each shard scans for itself, and a scan reads every block that has any change of its time. So the longer a spool is, the less each second of it costs, and capture's `--disk` sets that length: about 4 s for each GiB, at this load.
+
+`BenchmarkOneStoresShareOfAStall` has one real store with 375 led ranges and ten minutes of changes. One shard of six reads from nine minutes back. Each figure is the mean of three scans, on a busy machine.
+
+| A scan of | Calls | CPU, ms | Six shards then go so many times the live rate | The same for previous values |
+|---|---|---|---|---|
+| 50 ms | 1 | 31 | 0.27 | 0.25 |
+| 2 s, which is a full slice | 3 | 47 | 7.1 | 5.8 |
+| 12 s | 12 | 262 | 7.6 | 7.2 |
+| 60 s | 58 | 439 | 23 | 20 |
+
+A feed that needs both scans gets about half of that, and so does a store with fewer than four cores. The store held nothing older, and all was in the page cache.
+
+One machine does not reproduce the failure. With 48 stores, 18,000 ranges and two shards, a stall of 66 s was caught up at 8.2 times the live rate before these fixes, and at 12.5 after.
+Those are single runs, and the host took much of the CPU in both. The other consumer's p99 went from 29 to 33 ms in the first, and from 21 to 110 in the second.
+
+```sh
+rangefeed bench --scenario stall-ten-minutes --duration 66s --stores 48 --racks 6 --ranges 18000 --rate 10000 --shards 2 --captures 4 --consumers 2 --capture-memory 256MiB --capture-disk 96MiB
+```

@@ -8,6 +8,35 @@ The first thirteen are those of [the guarantees](../docs/guarantees.md), and the
 what was committed from the writers' records, and compares every change, checkpoint, snapshot, audit, read and sink with that. It is not part of the project.
 In an earlier check, with one write taken out of the record on purpose, the bills, states, periods, files, manifests, topics and indexes were all reported wrong.
 
+## The check of groups, zones and the log of decisions
+
+**At `2ef985bd`, no record had a lost commit or a wrong answer. Two of the eleven runs missed a limit on time.** Nothing here covers a later commit.
+
+**The method.** Somebody who wrote none of the product extended a recorder and checker whose rules share no code with it. Go, Java, Python and HTTP writers used both commit protocols on skewed keys.
+Readers used plain HTTP and Go, with one capture node or two. The workers of two groups were processes in Go, Java and Python, which wrote down each event with the times before and after the call that gave it.
+A second owner is a call that began after a later owner had its assignment, and still gave an event. A gap is a change that a slot's owner skipped, although no earlier owner had acknowledged it.
+Three workers of a PostgreSQL sink took orders to reload, and each closed period was compared with the writers' record twice. A power cut stopped a node's own ext4 without flushing it.
+
+| At `2ef985bd` | Count |
+|---|---|
+| Commits | 186,284: 172,690 sequenced and 6,604 in two phases from Go, 3,348 from Java and 3,642 from Python. HTTP had 1,095 more successes |
+| Faults of nodes | 106: 17 kills and restarts, 15 pauses, 30 cuts, 15 failures of a zone, 14 old, empty or copied disks, 7 power cuts, 3 wrong clocks, 2 slow disks, 2 drains and 1 SIGTERM |
+| Beside those | 369 kills, stops, pauses and cuts of workers, 84 orders to switch the log, 36 changes of oracle, 9,079 stalls, 521 splits, merges, moves and transfers, and an upgrade from `c8955f36` |
+| Compared | 1.6 million events of feeds, 336,000 changes of groups under 820 assignments, 77,000 reads, 288 audits and 44 closed periods |
+
+**What was late.** Two runs at a time shared four cores with the whole test suite. With no fault, the checkpoint was once 2.3 s old, where promise 12 allows 2 s, as [the known issues](../docs/known-issues.md#the-checkpoint-is-late) warn.
+Ten seconds into two failures of a zone, 40% and 62% of the blind two-phase writes still failed. In one of them Java committed nothing, and in the other a group stood still. Both kinds of run had passed on earlier commits, one at a time. Crowding is the likely cause, but that is not proven.
+
+**Before that,** 39 runs on earlier commits had 1.4 million commits, 776 faults of nodes and no wrong answer. They also had TLS with TiKV's own client, forced horizons, zones whose disks were emptied, and a load above the peak.
+They found that [a silent store cost each range a wait](bugs/a-silent-store-cost-each-range-a-wait.md) in Java and Python. One run failed because the recorder's Java program gave up connecting amid a fault.
+
+**The checker can fail.** It rejected 34 doctored records of 34, among them a gap, a reordering and a second owner. It also caught a build whose join dropped one change in 3,000, and whose Go worker ignored its lease.
+At `2ef985bd`, the step that doctors the record crashed after seven, and after that run's real record had been judged.
+
+**A wrong guess.** The first runs with the log on tested next to nothing. Steady two-phase writers kept the join at the stores' frontier, so it joined 0 and 28 changes. With those writers in spells, the last runs joined 95,000. Read that count before you trust such a run.
+
+**Not checked:** restores and so the first half of promise 13, hostile writers, full disks, the other sinks, reloads that change or mend anything, Flink, groups under TLS, and clusters of over six stores.
+
 ## The check of sequenced commits
 
 **The method.** The recorder and checker of [the check before](#the-check-after-the-fixes-for-broken-links) got nine kinds of writer, with 30 to 50% of their writes on twelve keys.

@@ -78,3 +78,10 @@ The client's change saves 23% of its CPU and is worth another look, but it has n
 
 The same run was to renew every table of the comparison. It lost them, because our new loop over a system's live feeds panicked on Kafka, which has none.
 We had tried that change only on Rangefeed and MongoDB.
+
+## Again at `d19d1efd`
+
+The manual now has three rounds of this build. The machine's cores waited 154, 6 and 37 s for their host in those rounds.
+
+At 5,000 transactions a second, Rangefeed's event p50 went from 11.5 to 15.1 ms, its p99 from 15.6 to 20.4, and its CPU from 454 to 362 µs. etcd's p50 went from 2.6 to 2.9, and PostgreSQL's from 0.71 to 0.75.
+So Rangefeed slowed by more than they did. The two builds were not run in turn, and the cause has not been looked for.

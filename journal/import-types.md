@@ -54,6 +54,18 @@ At first that refused every spreadsheet's file with tabs that had one empty cell
 
 A file with LF and none of these is the same, byte for byte, from pandas with a null and from `mysql --batch` with an empty text. It is still refused.
 
+**We then took those signs out again,** all but the quoted header. The table's last column is a list of silent wrong answers, and each sign only saved somebody one flag. A file with tabs or bars is now refused at its first cell that two writers mean differently, whatever its other cells look like. That also deleted a pass over the whole file.
+
+Commas and semicolons still mean CSV as RFC 4180 has it. Such a file is refused where another writer could have made the same bytes with another meaning, and that second reading is valid too:
+
+| Cell | The second reading |
+|---|---|
+| Quoted, over lines that each have as many cells as the header | Rows with two stray quotes. Among commas this was not checked at all |
+| With backslashes that all begin `\\`, `\0` or a line break | MySQL's or Spark's escapes |
+| Unquoted, with backslashes that all begin `\n`, `\t` and the like | PostgreSQL's text format. We first spared this for the sake of `C:\new`, and a tester's export then kept its escapes |
+
+We did not refuse every comma file with an empty cell, although PostgreSQL's text format can be given a comma as its delimiter. That file is not CSV, and nearly every real one would need a flag.
+
 Cutting cells a byte at a time made the check of 600,000 rows of eight columns take 4.4 to 5.5 s of CPU, against 2.6 to 2.8 s with `encoding/csv`, on a shared machine. Copying runs of plain bytes gave 2.8 s.
 Not parsing again the JSON that the reader has just written gave 2.2 to 2.5 s. Parquet (3.8 to 4.7 s) and JSON lines (1.3 to 1.6 s) took the same before and after.
 
@@ -75,4 +87,16 @@ At first every cluster from before version 4 then needed `--existing keep` for g
 An empty prefix cannot free it, since that is just what an import leaves whose rows have all been deleted. Only the operator knows, so `--trust-record` stores their word once. A later disaster ends that trust.
 
 An old `import` command writes like any other program, so nothing can record it. To refuse every missing key on every cluster older than `--gc-ttl` would cover that too. It was not chosen, because everybody would then always give `--existing keep`, which skips the record altogether.
-Nor can the cluster refuse that command: for a file under 32 MiB, `d2c6d7c4`'s makes only the reads and commits of any Go program, with the same user agent. So that case stays a known issue, with its marked test.
+Nor can the cluster refuse that command: for a file under 32 MiB, `d2c6d7c4`'s makes only the reads and commits of any Go program, with the same user agent. So that case stayed a known issue for a while.
+
+**The way out was to change the present client, and not to recognise the old one.** Our Go client has always put a header on its look-ups, and today's gives that another value. So control can tell that a writer of *some* earlier release has come, and records the time before it says where a key is.
+From then on the record may lack imports, as after a disaster, and the same refusal and `--trust-record` apply. A cluster that only present clients write to needs no flag.
+
+| Option | Why not |
+|---|---|
+| Refuse once in every cluster, until it is trusted | Nearly everybody would be asked about a binary that they have never had |
+| Tell by the user agent | Built first, and its test passed. The real binary then put the row back, since that connection has never had our agent |
+| Stores report writes with a secret and no name, which only `d2c6d7c4` sends | It would spare `c8955f36`'s programs, but needs a path from every store to control, and a crash could lose the report |
+| Each such writer ends the operator's trust again | A program that is merely built with `c8955f36`'s client would undo it at each start |
+
+So the operator's word now also covers that nobody runs the old command afterwards.

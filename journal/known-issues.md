@@ -46,3 +46,25 @@ The guarantees used to give these too.
 - With the oracle paused every 10 s during an overload, and three or four stores on one core, the checkpoint was 2.0 to 3.4 s old.
 - With sixteen nodes on four to eight cores, and before the last fixes, the largest transactions kept readers of whole feeds waiting for up to 37 s.
 - At `70204f1`, on six busy cores and beside 1,000 commits a second, eight transactions of 10 MB held the checkpoint for 1.3 and 2.1 s through a move.
+
+## Two entries that were no bugs of ours
+
+The README listed both as wrong answers. We looked for a fix of each, and moved them to [the faults outside the model](../docs/guarantees.md#outside-the-model) for these reasons.
+
+### An Avro sink notices a replaced registry late
+
+[Each commit reads the schema with the highest id](bugs/an-avro-sink-used-up-the-registrys-quota.md), so an empty registry or an old copy stops the sink before it commits again. Two cases are noticed only in turn, some seconds later: one schema is deleted alone, or another registry has the very same schema under that id.
+
+Noticing sooner would change no reader's answer from wrong to right:
+
+1. A reader looks an id up in the registry when it reads. The sink takes no part in that. From the moment of the replacement the topic's old records are misread, whether the sink runs or not.
+2. The records that are committed meanwhile have the ids of the true registry. An id that is new to a connection is used only after all its other schemas have been read back, so no topic mixes two registries' ids. Restoring the registry thus makes the late records right together with the old ones, and the other remedy, a new topic, discards both.
+3. No look can be atomic with Kafka's commit, so some window would remain in any design.
+
+Reading every schema before each commit would shrink that window, at the price of a commit every 1.6 s for 32 busy tables, and every 13 s with 8 partitions. By the first two points it would buy only an earlier error. The fault is a system that loses what it had acknowledged, like brokers that lose records.
+
+### A writer commits part of a stock client's transaction
+
+It must send a commit that has the victim's start timestamp and primary, which it can learn only from the victim's locks. No client does that: one that meets a lock asks for the primary's fate, and commits only secondaries of a committed primary. So no crash, pause or partition leads to it, only a program that is written to pose as another.
+
+[No store can tell](bugs/a-writer-tore-anothers-commit.md#an-impostor-committed-the-primary) that request from the owner's own commit on a new connection, since the bytes are the same and the protocol echoes no secret. Refusing stock clients that have no certificate would not help those that share one, and an impostor in plaintext can send Raft's messages anyway. That is missing authentication, and certificates are its cure.

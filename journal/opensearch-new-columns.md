@@ -39,3 +39,20 @@ The failures come from deleting the gate, and the story `ReadingThatBeginsAmidAF
 |---|---|
 | Keep a gate, outside the aliases, until its last reading is closed | The sink would need the right to read statistics, and one with `--until` would leave the gate behind. A start would also have to tell such a gate from a live one |
 | Delete the points in time from before a fill | They are other programs' readings, and most never name the column |
+
+## In place only on request
+
+The gate cannot keep a column out of hits, and a hit that lacks it looks like a null. So by default the sink now refuses to add, drop or re-source a column of an index that has its alias, and names `--replace`, which changes all hits at once. These were reasoned about, and not run:
+
+| Option | Why not |
+|---|---|
+| Fail every search during the fill | A user who only restarts a sink would take search down, for hours if the table is large or the fill stops at a misfit |
+| Suspend refreshes, so that searches see the old documents until the end | Anybody's `_refresh`, a restart or a moved shard would show half of the fill |
+| Send searches to a clone meanwhile | A clone needs a block on writes, which stops the other partitions, and it stays stale until the last of them has been restarted |
+| Delete fills in place, and the gates with them | The usual new column has no reader yet. A reload costs it a second index and a read of the whole store, for nothing |
+
+So `--columns-in-place` keeps the old way for somebody who knows that no program reads the column from hits. Queries of it are still gated. A fill that any partition has begun goes on without the flag, since a refusal would only prolong it.
+
+**Cost.** A sink that is restarted with a new column, as earlier releases allowed, stops until its user has chosen. A running copy with the old file goes on.
+
+**Test.** The story `ColumnsChangeInPlaceOnlyOnRequest` of `TestOpenSearch`.

@@ -44,5 +44,7 @@ Other fields of `value` are not checked. A template that gives one `ignore_above
 | A pattern, a search of all indexes or an unfiltered alias finds tombstones | Open. Such a query does not ask for them, and another writer's index would have none |
 | Amid a fill, only some hits have the column | Open. No alias or mapping can hide a member of `_source` for a while. Only failing every search, or giving up fills in place for `--replace`, would end it |
 
+The last two were ended later, by [hiding the index](opensearch-templates-and-aliases.md#hiding-the-index-after-all) and by [a refusal](opensearch-new-columns.md#in-place-only-on-request).
+
 **Tests.** The stories `IndexThatOverrodeItsTemplateIsRefused`, `RowsOfTheLastReleaseMeetEveryCheck` and `TimeThatAFieldOfValueWouldRoundIsRefused` of `TestOpenSearchAsUsersSetItUp`.
 In `TestOpenSearch`, `NarrowPatternAmongVeryManyFieldsIsRefused`, `NameThatNoMappingCanHaveIsRefused`, `TimeInAQueryIsReadToTheMillisecond`, `NoSearchFindsADeletedKey` and `EveryRowOfAColumnIsCounted`.

@@ -84,3 +84,25 @@ A `lenient` query skips fields without a type. It asks for that, so that is a li
 | An index of the last release keeps its mapping | A field cannot change. Refusing every such index would make all users reload for the few who have a template, or search a whole value's keyword |
 
 **Tests.** `TestOpenSearchAsUsersSetItUp`, and the stories `AliasThatIsMadeAmidAFillHidesTheColumnToo` and `LenientQuerySkipsOnlyFieldsWithoutAType` of `TestOpenSearch`.
+
+## Hiding the index after all
+
+The table above rejects `index.hidden` because `*` then leaves the table out. We came back to it, since a pattern that finds deleted keys was the last way to get them without naming the sink's index. This is one row and one tombstone:
+
+| A count of | Visible | Hidden, with hidden aliases to write through |
+|---|---|---|
+| `loads` | 1 | 1 |
+| `loads*`, `*s` | 2 | 1 |
+| `*`, `_all`, no name | 2 | No shard is searched |
+| `loads-storage` | 2 | 2 |
+
+The hidden index alone is not enough: `loads*` still counted 2 through the alias that the sink writes through. The alias of a load and the parked ones are hidden too, or a pattern would find a part of the rows. A parked alias's name says whether the user had hidden it.
+
+Neither column is right for `*`, and no setting makes it so. But a visible index is wrong only once a key has been deleted, which is after the query has been tried and put to use. A hidden one never gives a row there, so the first try shows it, and that is what OpenSearch documents for `*`. Dashboards also adds a `*` to the name that it is given.
+We thought of a visible, empty index that fails each search of `*`. It would fail the searches of everybody else in that cluster.
+
+**Cost.** `_cat/indices`, `POST /_refresh` and `DELETE loads*` pass over the index unless they have `expand_wildcards=all`. Snapshots still include it, by `*` too. A template can set `index.hidden: false`, which the sink leaves alone.
+
+**An alias without the filter is a limit.** OpenSearch makes an alias only of a named index, so its maker has asked for `loads-storage` under another name. Nothing of ours takes part in that request, no index has a filter of its own, and the one setting that would refuse the request, `index.blocks.metadata`, would also refuse the sink's own aliases and mappings. A running sink still adds the filter within a second.
+
+**Tests.** The stories `NoSearchFindsADeletedKey` and `PatternFindsNoPartOfALoad` of `TestOpenSearch`.

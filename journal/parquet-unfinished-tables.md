@@ -15,4 +15,11 @@ So a marker is named after the manifest that it comes before, and goes only once
 
 It costs a listing of each table's directory at each commit, and an upload and a removal while the table is unfinished.
 Such an engine can still see a part of an ordinary commit, since its files are moved one by one. The guide says when to read.
-One that is given only an hour's directory misses the marker: amid an edit, DuckDB summed 125.46 there for 125.5. A marker in each hour would cost thousands of uploads, so the guide has readers take the whole directory and filter by `time`.
+
+## An hour's directory
+
+An engine that was given only an hour's directory missed the marker: amid an edit, DuckDB summed 125.46 there for 125.5. We first left that, since a marker in each hour would cost thousands of uploads.
+That was the wrong comparison. Only a directory that an unfinished commit changes can be mixed or short, and that commit uploads a file to it twice anyway. So those directories get the marker too, and an hour that the edit has not reached can still be read, with its old columns.
+
+The markers are found by listing every hour once, when the table becomes whole, and the table's own goes last. The manifests could name the directories, but the remover would then have to read an unknown number of every partition's.
+A fenced copy may write an hour's marker after that listing, so it writes the table's own both before and after. If it dies just between, queries fail until somebody deletes the file. That is the safe side.

@@ -160,4 +160,31 @@ With the first confirmation made to time out, both failed before this change and
 `TestTheHarshScenariosPlayAndAreChecked/hot-key` failed once in a full run. It requires that the scenario's lone writer commits at least once, and gives it two seconds in which to begin.
 On the crowded machine ordinary commits took 1.3 s at the median and up to 4.2 s just then. The writer began one transaction, which did not commit. The history was clean, and the measured stalls came to 0.56 s, where a second allows another try.
 
-The test runs seven clusters at once, and had booked its mean of 1.9 cores. We raised that to twelve by hand in `costs.txt`, so that less runs beside it, and `make test-costs` will undo that. It is no fix: the writer should go on until it has committed.
+The test runs seven clusters at once, and had booked its mean of 1.9 cores. We raised that to twelve by hand in `costs.txt`, so that less runs beside it, and `make test-costs` will undo that. That was no fix. The first writer now goes on beyond its window until a transaction has committed, and the test passed 20 times with ten copies on four cores.
+
+## The race detector's own crash
+
+The detector sometimes failed a check of its own, always in a test that uses `testing/synctest`. Go 1.26's runtime gives all timers of a bubble one state in the detector, and a goroutine that finds its timer due fires it on its own thread. Two at once corrupt that state.
+Eight goroutines in a bubble that each receive from `time.After(0)` in a loop crashed in 25 runs of 25 on four threads, three of them with a segmentation fault, and in none of 25 on one thread.
+
+| Option | Verdict |
+|---|---|
+| One thread for the whole package | We had that for the sinks. It takes interleavings from tests that have no bubble, and over twenty other packages have bubbles |
+| One thread for each test with a bubble | A test cannot be told from its name, and it loses the same interleavings |
+| **Run a test again on one thread, only if the detector crashed before any race or failure had shown** | Chosen. The workers' model of the sinks, in which the crash was seen, has one thread from the start |
+
+## Checks that had been weakened
+
+A review found five. Each is as strict as it had been.
+
+- The history's checker took a refusal of some keys as proof about those keys alone, whenever a named consumer read others. It proves the horizon of all keys, unless a consumer lacks some of the refused ones.
+- Three tests read only the highest horizon where they had read the only one. They now read the lowest.
+- A test of the log of decisions had stopped counting empty batches. It now lists every batch.
+- The sinks' tests have all threads again under the race detector.
+- A test of leases had been loosened after [a real failure](bugs/a-stall-ended-a-feeds-gathering.md).
+
+## A trial that still ran in the crowd
+
+`TestACrampedCaptureNodeDeliversTheLargestTransactions` broke `no-writer-holds` in a full run at a load average of 500, in which the host stole nearly a quarter of the cores' time. It counted 3.21 s where 2.96 are allowed. No answer was wrong.
+It judges time, as the other test of that cramped node does, but had no rule. It keeps its limits and its seed, and now runs alone, which makes a full run up to three minutes longer.
+That is no fix of [the largest transactions on crowded cores](bugs/a-large-commit-wasted-a-starved-stores-time.md).

@@ -24,7 +24,7 @@ The slice takes a timestamp that no commit has, which it finds by reading the fe
 **It would have given wrong bills.** Which period gets a row's credit would depend on how fast the sweep ran. A database that is restored from before the reload closes its periods again, and would have billed them otherwise.
 We saw that on paper, before any code. So PostgreSQL changes the rules for all keys at one timestamp:
 
-- The edit that stores the new file for all partitions also stores the highest of their checkpoints. A partition that is behind goes on under the old rules up to there.
+- The edit that stores the new file for all partitions also stores the highest of their checkpoints, or [the time of the order](bugs/new-rules-were-billed-at-the-wrong-time.md) if that is later. A partition that is behind goes on under the old rules up to there.
 - Each change of the reload is dated one timestamp later, however late it is written. Before a real change of a key that the sweep has yet to reach, the sink compares that key's row with the change's previous value, and writes the reload's change first.
 - The history is then the same whenever the sweep came by. The test restores a database, and gets the same digest for every period.
 - The cluster is told the timestamp before any period closes on it. A restored database uses that one, and refuses to pass it with other rules.

@@ -44,7 +44,7 @@ We had blamed the window and the limiter for it. Both faults are real, but neith
 - **Not the stores' cores.** They used 0.6 to 1.0 each, against 1.4 while they carried 68,000.
 
 In these runs the median commit was acknowledged only after the checkpoint had passed it, though the consumer is in the same process. So the queue is in the generators, or on the replies' way to them. Eight generators in place of three, with other settings too, committed 44,748.
-We have three guesses, none of them shown.
+We had three guesses. [A later entry](a-sudden-load.md) found the causes.
 
 1. A generator that is late submits all that is due at once, so the cluster gets bursts of seconds and idles between them.
 2. Thousands of goroutines queue for one mutex, in `lab/lean` or in the writer's window. The window walks its whole line under that.
@@ -77,5 +77,5 @@ With both, `verify --seed 110 --duration 3s --faults reshape,collect` did worse 
 
 That does not tell which was to blame, so two-phase loads keep the echoes, and the patch is left out. The final build then had 1.23 and 1.20 s, beside 1.24 and 1.02.
 
-**The weakness that the seed showed is still there,** and so is a second. At the pace of 400 stores no lock is pushed before 300 ms, which is all that the simulation allows a calm checkpoint.
+**That left the weakness that the seed showed,** and a second. [Both were mended later](bugs/a-waiting-lock-held-a-large-clusters-checkpoint.md). At the pace of 400 stores no lock is pushed before 300 ms, which is all that the simulation allows a calm checkpoint.
 A two-phase lock that waits for a part can so break that check. One seed in 700 did (`TestAmongManyStores`, seed 306), against none in 700 before these changes. Every change of timing draws CI's seeds anew.

@@ -182,7 +182,7 @@ These are from `integration/speed_bench_test.go`, on a quiet machine of 32 virtu
 | 10 ms | 19 and 29 | 19 and 29 | 77 and 120 |
 | 2 ms | 15 and 22 | 14 and 20 | Not run |
 
-PostgreSQL's default is now 10 ms, which meets the target of 25. **Kafka misses it, and keeps its 100 ms.** Its commit is a chain of about eight requests, each of which waits for the last, and most for a disk.
+PostgreSQL's default is now 10 ms, which meets the target of 25. **Kafka misses it, and kept its 100 ms at first.** Its commit is a chain of about eight requests, each of which waits for the last, and most for a disk.
 One of them is a durable write in control, so a short interval would also load control for every partition of every sink. Reaching 25 ms needs a commit with fewer steps, which we have not tried.
 
 A plain table used to look each row up three times, twice for its tally. It now does so once, and the write returns the new row's share.
@@ -202,8 +202,8 @@ A later run on the same quiet machine timed each step of a commit, at `--interva
 | Syncs, and the sink looks at the markers from 0.4 ms on | 61 and 94 | 14.5 | 0.8 | 4.5 | 2.3 | 2.1 | 11.3 |
 | Syncs nothing, likewise | 60 and 90 | 15.9 | 0.9 | 3.8 | 2.4 | 1.1 | 11.1 |
 
-**We had guessed wrong: neither the disk nor control is the cost.** A transaction's first records and its markers take 26 of its 35 ms, inside the broker. A change waits for half of one transaction and for most of the next, so 25 ms needs a transaction of about 13.
-Looking at the markers sooner gave too little to keep. The default stays at 100 ms, since every commit also puts a checkpoint and a marker into each partition of each topic, for good.
+We concluded that neither the disk nor control is the cost, [which was half wrong](#a-shorter-interval-for-kafka). A transaction's first records and its markers take 26 of its 35 ms, inside the broker. A change waits for half of one transaction and for most of the next, so 25 ms needs a transaction of about 13.
+Looking at the markers sooner gave too little to keep. The default stayed at 100 ms then, since every commit also puts a checkpoint and a marker into each partition of each topic, for good.
 
 The rate was measured with 1.5 million changes, four times for each codec, against the client alone with the same codec:
 
@@ -217,3 +217,45 @@ So Kafka is at 0.33 to 0.38 of the loader, and PostgreSQL still at 0.69. The sec
 The sink spends 3 µs of CPU on a change, and about half of that on the one goroutine that encodes and produces, which so tops out near 700,000 a second. The loader neither reads a feed nor writes JSON. Reaching 0.8 needs several goroutines there.
 
 One process with `--partitions 4` has such goroutines. In two runs with LZ4 it took 542,000 and 595,000 a second from start to exit, or 740,000 and 803,000 once connected, against 1,023,000 and 1,175,000 for the client: 0.52 in all, and 0.7 without the start. With no codec and a warm broker, that was 0.62 and 0.8, in one run on a noisier host.
+
+### A shorter interval for Kafka
+
+**The broker that "syncs nothing" above did sync.** The sink creates its topics with `flush.messages=1` whatever the broker's default is, and one broker syncs its partitions one after another, for the records and again for the markers. So the disk is most of the cost, and grows with the partitions.
+
+The default is now 2 ms for each partition of the sink's topics, up to the old 100 ms. That bounds what short intervals cost: at most 500 checkpoints a second for a whole sink, and as many writes in control. Avro keeps 100 ms, for the registry's quota.
+A short interval alone would have a busy sink spend most of its time in commits, and fall three seconds behind. So no sink now commits while more of the feed is already waiting, for up to 100 ms. We did not measure that rule by itself. PostgreSQL's row shows what it costs at a low rate.
+
+These are three runs of `BenchmarkVisible` with each build in turn, on a quiet machine of 32 virtual cores, in ms at the median:
+
+| | Before | After |
+|---|---|---|
+| PostgreSQL | 19.0, 19.4, 19.9 | 19.0, 20.3, 21.3 |
+| Kafka, four synced partitions, a cold broker | 108.5, 107.7, 104.9 | 74.5, 66.4, 70.6 |
+| Kafka, one synced partition | Not run | 40.2, 41.8, 40.9 |
+| Kafka, four partitions that are not synced, a cold broker | Not run | 32.0, 33.0, 29.5 |
+| Likewise, seven seconds later | Not run | 28.4, 28.7, 27.5 |
+
+**Kafka still misses 25 ms.** Syncing is what keeps a confirmed record through a power cut, so it stays. What is left to try is to read the feed while the last commit's markers are written, and to add the topic of progress to the transaction together with the others.
+
+### Producing on a second goroutine did not pay
+
+The build of the column "After" also had [a queue](kafka-queue.patch), through which another goroutine gave the records to Kafka's client. A profile then showed that this is only 15% of the first goroutine's work, where we had guessed half. Encoding is 45%.
+That build also asks only once whether a change is a dead letter, which had been 9%. We kept only that, and did not time the landed build again. The queue moves one call between goroutines, so it should not alter the delays above.
+
+| 1.5 million changes with LZ4, thousands a second, two rounds in each of three runs | Before | With both |
+|---|---|---|
+| The sink, once connected | 317, 357, 438, 452, 440, 421 | 477, 536, 459, 472, 475, 374 |
+| The sink, from start to exit | 263, 313, 352, 388, 349, 358 | 378, 444, 358, 406, 366, 327 |
+| The client alone, in the second rounds | 859, 1,143, 1,255 | 1,317, 1,135, 1,263 |
+
+The medians differ by a tenth or less, and the ranges overlap. So one partition is still at about a third of the loader, and the way to more is `--partitions`.
+
+### Where a ledger's time goes
+
+`pg_stat_statements`, for a backlog of a million changes on four crowded cores, gave 47% to the statement that writes a row and its history, 26% to reading the history back, 9% to moving the seals and about 9% to making them.
+No plan was bad, and no function had more than 6% of PostgreSQL's samples. We found nothing that would give the 40% which 200,000 changes a second need, and changed nothing.
+
+### A ledger's start
+
+`BenchmarkStart/ledger` took 0.56 s with a million rows and 1.7 s with eight million, in one run each with eight workers on the quiet machine. A run with 24 million rows was stopped after 70 s, and does not say whether it was still filling its table. **A hundred million are not measured.**
+We think that the larger table's start waited for the disk, which had just taken all those rows. On four other cores, starts with 400,000 and 4 million rows took 1.08 and 1.18 s. Their largest statement, which writes the new changes, touched 132,000 and 154,000 pages, and no other had over 5,000. So no statement of a start grows with the table.

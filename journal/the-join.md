@@ -172,3 +172,20 @@ Lag and commit latency did not differ. So it removes about a third. The rest is 
 ### Has it earned the default?
 
 Not yet. It wins clearly among stalling stores, and when a store, a rack or a zone is lost. It gains nothing on quiet ones. On 400 stores it has been right, but not yet fast.
+
+The log [later became the default](the-logs-default.md) from 32 stores.
+
+## One slow part kept a whole frame
+
+On 400 stores, all twelve capture nodes twice stood still together, for three seconds in an overload and for four after a lost zone. Each time `shed_total` rose by the same amount on every node.
+We first blamed one starved store's stream of parts, but no store had discarded any. A frame has about fifty parts, and was kept until the last had its stamp. Under stress nearly every frame has a slow one, so the 55 MB for parts held only about two seconds of frames.
+A part that was stamped later than that had been given up, and the join then waited for the frontier, just when that was furthest behind. We had seen the full memory in two earlier runs, and had called it harmless.
+
+| Option | Why or why not |
+|---|---|
+| More memory | It takes 26 MB for each second, and the default budget has 12 |
+| An entry for each part | That is the design which was too slow, above |
+| Log the drops too | A part that is merely slow would still keep its frame |
+| **When memory is short, the oldest frames keep only their undecided parts** | Chosen. Such a frame takes about 400 bytes beside those parts, where it took 2,700 |
+
+A part now also waits fifteen seconds for its stamp, and not five, which was no longer than the oracle itself waits for a last vote. `BenchmarkFullLoad` is unchanged, at 0.19 cores for six shards.

@@ -48,4 +48,4 @@ Twelve stores on shared machines already gain, but meet the 250 ms without the l
 Nothing between 12 and 48 was measured.
 
 **What it costs.** A commit's median rose by 3 to 19 ms, and its p99 by 8 to 35%, where the aim was 15%. Two runs of each cannot tell that from the machines' own changes. Capture takes half as much CPU again.
-The log has not run on 400 real stores since its queue was removed.
+It has since [run on 400 real stores](where-the-time-goes.md#the-full-size-again), where no node found a difference.

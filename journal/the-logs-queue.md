@@ -98,3 +98,37 @@ When only the oracle's machine is slow, the cheapest cure is another machine. Bu
 The oracle moves for cores only if counting votes takes 60% of its time, and a peer could have half as many again. It moves for its link from 50 ms and four times the peers' own.
 Either must last for 4 s, and a node does it once in two minutes at most. On the VMs, an oracle beside twelve busy loops moved after 6 s, and none moved when all three were starved.
 A limit on a container's CPU does not show in that measure, so such an oracle stays.
+
+## The oracle's packets
+
+**The question, which only many machines can answer.** On 400 real stores a batch still took 80 ms to become durable, on a machine that lost 2% of its time. That machine passed 33,000 packets a second each way.
+Four hosts of simulated stores had not shown this, so we guess that it takes many peers. Is the wait a queue of packets, and which messages can be made rarer at the least cost?
+
+**The answer.** It is a queue, and answers that come only with the beats shorten it by a third. `BenchmarkCrowdOnHosts` ran on 148 shared VMs, with three **simulated** stores on each of 133, and 80 clients that took timestamps.
+With so many peers, the process that forwards the oracle's packets was busy for three quarters of the time, and a batch took 40 ms where it had taken 8. Each row is one run of ten seconds, made with [this patch](the-logs-queue-packets.patch).
+The oracle's stolen time matters more than any change, so compare rows that have about the same. Times are in ms.
+
+| Design | Stolen | Durable after | Packets out, a second | The oracle's cores | A batch's age at capture, p50 / p99 | Vote to stamp, p50 / p99 |
+|---|---|---|---|---|---|---|
+| Before: answers every 25 ms, and with each beat | 4% | 40 | 38,600 | 2.17 | 57 / 114 | 101 / 166 |
+| | 5% | 43 | 38,000 | 2.27 | 59 / 108 | 104 / 164 |
+| | 15% | 55 | 35,700 | 2.08 | 68 / 193 | 116 / 259 |
+| | 18% | 88 | 32,000 | 1.97 | 109 / 170 | 164 / 229 |
+| **Answers only with the beats, every 50 ms** | 1% | 27 | 34,800 | 1.87 | 38 / 67 | 86 / 136 |
+| | 2% | 27 | 34,300 | 2.04 | 40 / 70 | 91 / 148 |
+| | 5% | 32 | 33,500 | 2.09 | 45 / 83 | 97 / 159 |
+| | 12% | 42 | 30,800 | 2.01 | 56 / 130 | 116 / 216 |
+| The same, but only while a batch awaits its sync | 14% | 48 | 31,700 | 1.93 | 63 / 222 | 119 / 330 |
+| Answers every 50 ms, and votes every 40 in place of 20 | 2% | 26 | 31,500 | 1.95 | 38 / 79 | 96 / 157 |
+| | 11% | 39 | 29,400 | 1.93 | 55 / 139 | 120 / 225 |
+| | 22% | 59 | 26,400 | 1.84 | 74 / 174 | 141 / 281 |
+| That, and beats every 100 ms | 1% | 20 | 27,500 | 1.95 | 35 / 79 | 91 / 150 |
+| | 4% | 21 | 27,200 | 1.89 | 37 / 72 | 94 / 152 |
+| | 16% | 38 | 25,000 | 1.87 | 43 / 183 | 110 / 299 |
+| Answers every 50 ms, and beats every 100 | 27% | 67 | 25,300 | 1.82 | 66 / 344 | 136 / 469 |
+
+We chose the second, though [400 real stores then showed no such gain](where-the-time-goes.md#the-full-size-again). It waits 12 ms longer for a batch and is still quicker, though on a network with room for the packets those 12 ms are a plain cost. Rarer votes gain nothing.
+Rarer beats gain a little more, but they add 25 ms to the lag of every feed that waits for the stores.
+
+**Our wrong guess** was that 11,000 fewer answers would be 11,000 fewer packets. Only 4,000 went. Stores and clients send sooner when they are answered sooner, so they fill most of the room that is made, and TCP acknowledges much of that by itself.
+The oracle's CPU fell by 5%. To halve either figure, the stores' messages would have to be gathered by rack before they reach the oracle, or its peers would have to pass the answers on, as they do the batches.

@@ -172,3 +172,76 @@ One of them stayed as slow for the next fifteen seconds, and that cost nothing, 
 1. The second stream, of parts, takes a capture machine from 60% idle to 30%, half of it in the kernel and the tunnel. One frame for both streams would give that back. Quieter machines for capture, or three nodes for a shard, would do too.
 2. A commit takes 95 ms against a limit of 14, and that is now nearly all of the time from start to checkpoint. A part spends 47 ms between its lock and its stamp, and 27 from there to its answer. Most of that is the pacing that we chose, to save packets.
 3. A two-phase lock still holds every reader for as long as its own leeway allows.
+
+## The full size, with the log on
+
+**The questions.** The log is the default from 32 stores, and has not run on 400 since its queue was removed. Does the oracle carry it there, and is the lag under 250 ms? Do a lost rack and a lost zone stay under a second?
+Does a stalled consumer catch up from 400 stores, and what does that cost the others? A third of the size cannot say, since the oracle's work and the chance of a slow machine both grow with the cluster.
+
+**The answers.** The oracle carries it, and a lost rack is harmless. The steady lag's p99 was 350 ms in one run and 216 in the other. The stalled consumer did not catch up, and the lag ran away eleven seconds after a zone was lost.
+
+There were two runs of `f024a890`, on 238 shared VMs with 1,176 cores. [The first](runs/400-stores-log-relayed.txt) had a clean history of 114 million changes. [The second](runs/400-stores-zone-and-stall.txt) ended with the stalled consumer behind, so its check is incomplete.
+The stores' machines lost 4% of their time at the median and 50% at the worst, and capture's 9% and 23%. Each lag includes up to 32 ms of doubt between clocks.
+
+| p50 / p99, in ms | Lag | Commit | Start to checkpoint | Greatest age | Carried |
+|---|---|---|---|---|---|
+| Steady, the first run | 48 / **350** | 249 / 2,432 | 334 / 2,570 | 517 | 99.0% |
+| Steady, the second | 33 / **216** | 288 / 732 | 339 / 794 | 592 | All |
+| One and a half times the load | 775 / 2,938 | 333 / 3,255 | 1,189 / 3,971 | 3,191 | 360,000 a second |
+| 5,000 splits a minute | 54 / 275 | 204 / 1,135 | 280 / 1,244 | 474 | All |
+| Long and orphaned two-phase locks | 699 / 1,276 | 224 / 501 | 927 / 1,510 | 1,478 | 99.9% |
+| The oracle is frozen, while those orphans remain | 458 / 1,471 | 204 / 984 | 629 / 2,412 | 1,911 | 99.8% |
+| Then a rack is killed | 45 / **393** | 215 / 475 | 269 / 659 | 658 | 99.8% |
+| A consumer stalls for a minute | 32 / 579 | 256 / 696 | 304 / 857 | 796 | 99.8% |
+| The oracle's zone is killed | 4,048 / **10,468** | 378 / 1,815 | 4,542 / 10,804 | 10,288 | All |
+
+Five things stood in the way.
+
+1. **The oracle's machine could pass no more packets.** A batch took 80 ms to become durable, and a part 156 ms from its lock to its stamp. [Answers now come only with the beats](the-logs-queue.md#the-oracles-packets).
+2. **The join gave up slow parts,** which caused the three seconds in the overload, and the last four after the zone. [It now keeps them](the-join.md#one-slow-part-kept-a-whole-frame).
+3. **The zone left one node for a shard, and its machine then lost half of its time.** For the first eleven seconds the lag's p99 had been 50 to 400 ms. That machine could then send 25 to 33 MB/s, where its two readers needed 44. The other partitions' readers stayed within half a second. The guide now asks for a node of each shard in every zone.
+4. **One writer's machine lost 41% of its time, and that writer collapsed.** Its commits took up to 44 s, which is the missing 1% and the commits' p99 of the first run.
+5. **The stalled consumer read at 0.4 times the live rate,** with cores to spare everywhere. Its reader kept leaving one node for the other, and each began its replay again.
+
+## The full size again
+
+**The questions.** Do the five cures hold on 400 stores: is the steady lag under 250 ms, and does it stay under a second after a lost zone? Does a consumer that has stalled for ten minutes catch up at three times the live rate?
+
+**The answers.** A lost zone and a lost rack now stay well under a second. The steady lag does not stay under 250 ms, and the catch-up reached twice the live rate.
+
+There were two runs of `9d26b6bc`, on 253 shared VMs with 1,232 cores, in three zones and with three capture nodes for each shard. [The first](runs/400-stores-zone-lost.txt) had a clean history. [The second](runs/400-stores-ten-minute-stall.txt) checked 521 million changes and found no difference, but ended with the stalled consumer behind.
+We shortened its phase of catching up to 200 s to fit our budget, so all later phases ran beside the catch-up. [The manual](../docs/performance.md#on-separate-machines) has the table of phases. This one is for the second run's first eleven minutes.
+
+| | The limit | Typical | The slowest 1% |
+|---|---|---|---|
+| A commit | 14 ms | 266 ms, of which 186 are between a lock and its stamp, and 20 from there to the answer | 1,239 ms |
+| From its answer to the checkpoint | 2 ms | 66 ms, nearly all of it doubt between clocks | 2,029 ms |
+| Half of the stores, behind the newest watermark | | 2 ms | 208 ms |
+| 90% of them | | 42 ms | 234 ms |
+| The last one, for which the checkpoint does not wait | | 200 ms | 838 ms |
+
+| % of the median machine's cores | Our processes | The kernel and the tunnel | Stolen, median / most | Idle |
+|---|---|---|---|---|
+| Stores | 24 | 22 | 7 / 64 | 44 |
+| Capture | 20 | 24 | 7 / 26 | 47 |
+| The oracle's machine | 26 | 20 | 12 at most | About 50 |
+
+| Cure | What it did here |
+|---|---|
+| A capture node of each shard in every zone | After the zone, the lag's p99 was 716 ms in the first second, and at most 130 from the seventh on. Every five seconds carried 98% or more. No machine of capture's was as starved as before, so this does not show the cure by itself |
+| The join keeps slow parts | The nodes never again stood still together. Sixteen of eighteen gave up nothing. Two did, and we have not looked into why |
+| A reader stays with the node that replays its backlog | From 0.4 to 2.0 times the live rate, with capture's memory level at 1.7 GiB. The partitions ranged from about 1.4 to 4.4 times |
+| Answers only with the beats | **Next to nothing.** The oracle's machine passed 55,000 packets a second where it had passed 68,000, but a batch still took 75 ms to become durable, and a part waited longer for its stamp. The simulated stores had promised a third less. These runs also had half as many capture nodes again, so the queue may now be at the peers that relay the batches |
+| The writer's window | Not this collapse. A writer on a machine that lost 53% still took up to 32 s for a commit, and that is most of the missing 0.9% |
+
+**Why the p99 of ten minutes is two seconds.** In the median second the p99 was 166 ms, and it was over a second in 18 of 600. We followed the two longest spells of the run, and both were one reader of one shard.
+Its capture node's machine lost a third of its time, and sent 38 to 43 MB/s to readers that needed 44. That node's own checkpoint stayed within 200 ms, and the shard's third node stood idle. Yet the reader stayed for over ten seconds, and fell four behind.
+We infer that its rules against needless second streams held it back, since those rest for up to 30 s, and take a slow stream for the reader's own narrow link. Runs of under a minute had hidden this, so every earlier steady p99 in this entry is too kind.
+
+**What to try next.**
+
+1. Have a reader that falls behind its own node's checkpoint, while it is waiting for bytes, try another node at once. Show it first with a capped link on one machine.
+2. Time a batch's way on each control node, to find the 75 ms. A commit passes that queue about three times.
+3. Stop sending each value to capture twice, as a part and as a commit. That is half of a capture machine's intake.
+4. Reproduce the starved writer on one slow core.
+5. Run with real data, with a starved oracle, and on 1,000 stores. None of those has been done with the log on.

@@ -70,10 +70,29 @@ A pass still delays the planner's own orders. When no store had room or budget, 
 | It is repaired in two zones | 2,948 ms | 17 ms |
 | No disk has room for that | 3,747 ms | 46 ms |
 
-### What is left: a zone that returns after a long time
+### A zone that returns
 
-Control no longer moves a returning zone's replicas. But a leader keeps only 192 MiB of log for all its followers, which is about a minute at the reference load. After that, every replica that has missed a write gets a whole snapshot: 90 TB for a zone, where four hours of changes are about 1.4 TB.
-`status` counts those replicas, and does not count on their stores meanwhile.
+Control no longer moves a returning zone's replicas, so the only reason for a whole copy is a log that was cut. A store kept 192 MiB of log for all its followers, which is about a minute at the design load, even if it had 16 GiB of memory.
+After that, every replica that had missed a write got a whole snapshot: 90 TB for a zone, where four hours of changes are about 1.4 TB. `status` counts those replicas, and does not count on their stores meanwhile.
+
+Two changes need no new rule of safety, since a log may be cut at any applied entry:
+
+- **Logs that were cut before go first.** The longest log used to go. A range that had been given up then grew again, to no purpose, and the whole logs became the longest in turn. So after twice the limit, nothing was left. Now the limit keeps as many whole logs as fit in it.
+- **The limit grows with `--memory`,** by a quarter of all above 1 GiB. One range still gets only 192 MiB, since a longer log is no better than a snapshot. One pass frees only 48 MiB, since it visits every entry on the store's loop.
+
+Three stores with 401 ranges took 1,000 commits a second, of two values of 3 KB, and one zone was killed for 60 s. Each row is one run on four crowded cores, which refused some commits, so only the counts mean much. Every history was clean.
+
+| | Log on a store at the return | Ranges sent whole | Caught up after |
+|---|---|---|---|
+| Before, with `--memory 4GiB` | 188 MiB | 349 | 39 s |
+| Cut logs go first, with 1 GiB | 166 MiB | 223 | 50 s |
+| Both changes, with 4 GiB | 395 MiB | 0 | 17 s |
+
+By proportion, a store with 16 GiB lasts for 20 minutes at the design load, and after four hours a twelfth of its ranges still have their logs, if all are equally busy. A store that restarts forgets its logs.
+
+**No real store has run with gigabytes of log.** In a program by itself, the 3.9 GiB of such a store were 12 million entries in 1,125 logs, and took 4.2 GiB of heap. One collection then cost 4.4 s of CPU, and freeing 48 MiB cost 14 ms. That store has room for about 3.5 GiB of garbage between collections. What they do to the lag during an outage is not measured.
+
+So an outage of hours still ends in a copy of most replicas. That takes 45 minutes for 675 GB at full pace, and six hours if commits wait throughout, since snapshots then yield down to an eighth. These would cure it:
 
 | Option | Verdict |
 |---|---|
@@ -81,7 +100,7 @@ Control no longer moves a returning zone's replicas. But a leader keeps only 192
 | Send the versions above the follower's resolved timestamp, and all locks | The least to send. It is wrong if garbage collection has since removed a deletion, after an import with old timestamps, and for markers that are not versions. It needs the simulation first |
 | The same, but staged beside the old replica and checked against the leader's digest | Safe by construction, and it saves the traffic between zones. Both sides still read the whole range, so it saves little time |
 
-None is built. The second, with the third's digest as a check in tests, looks best.
+None of these is built. The second, with the third's digest as a check in tests, looks best.
 
 ## Faults
 
@@ -101,3 +120,24 @@ One machine with 32 cores ran everything. Offered 35,000 commits a second, it ca
 
 The p99 lag before the faults was 89 to 144 ms. It is lower during the outage only because the lost nodes leave their cores to the others, which real zones would not.
 **A frozen zone misses the goal of 2 s for commits.** The checkpoint shows that the new leaders were there after a second, so the rest is in the writers. The likely cause is that their patience with a silent store grew with the bytes that it owed, up to 3.2 s. These runs are from before that was changed. Afterwards, [six runs](the-join.md#one-build-with-the-log-off-and-on) had writes resume after 0.3 to 1.4 s.
+
+The last runs had the log of decisions on. The machine carried all of 28,000 commits a second, and 28,512 and 35,938 of 38,000. We took the higher as the peak, and offered 25,200. Every history was clean.
+
+| | Checkpoint's greatest age, ms | Writes resumed after, ms | Committed a second from 5 s on | p99 lag from 5 s on, ms | p99 commit before, ms | p99 commit while it returns, ms |
+|---|---|---|---|---|---|---|
+| Killed | 907 | 6,878 | 35,399 of 25,188 | 1,828 | 8,181 | 4,610 |
+| Killed | 354 | 871 | 25,215 of 25,215 | 17 | 351 | 3,483 |
+| Killed | 655 | 995 | 25,226 of 25,170 | 16 | 278 | 3,220 |
+| Frozen | 445 | 1,270 | 25,234 of 25,217 | 17 | 289 | 724 |
+| Frozen | 576 | 1,314 | 25,092 of 25,198 | 29 | 388 | 1,022 |
+| Frozen | 549 | 869 | 25,205 of 25,184 | 22 | 305 | 620 |
+
+The first run carried only 15,179 a second before the fault, and was working off that backlog afterwards. The first run on a fresh machine was as slow in both searches for the peak, and we do not know why.
+**When a killed zone returns, one commit in a hundred takes over three seconds.** That is not explained either. The sixteen stores start and catch up on cores that are already full, but a frozen zone catches up on them too.
+
+### A slow zone among stores that stall
+
+On crowded cores, a zone whose links took 150 ms more kept all its leaders, and the median lag stayed at 400 ms. An echo was late only at four times the *longest* of the quicker peers' echoes, so one stall of 40 ms in ten seconds hid the zone. Shared machines stall like that all the time.
+
+- **Comparing the shortest echoes too** passed its unit test, and failed on real processes. The shortest echo over that link was 41 to 63 ms, presumably because a store that stalls begins to time its probe late.
+- **Comparing the medians too** is what we kept. The estimate moves by 4 ms for each echo, so a few stalls cannot raise it. In three runs on crowded cores, the median lag was back near its earlier value within 10 to 30 s.

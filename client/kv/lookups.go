@@ -48,7 +48,7 @@ func (l *lookUps) GetRegion(ctx context.Context, key []byte, opts ...opt.GetRegi
 	if l.answerSince(0, key) != nil {
 		l.repeated()
 	}
-	found, err := l.inTurn(metadata.AppendToOutgoingContext(ctx, pb.AtOnceHeader, "1"), l.turns, key, opts)
+	found, err := l.inTurn(metadata.AppendToOutgoingContext(ctx, pb.AtOnceHeader, pb.AtOnce), l.turns, key, opts)
 	if err != nil {
 		return found, err
 	}

@@ -27,8 +27,10 @@ func inWindow[T any](ctx context.Context, enter func(context.Context) (*window.P
 	result, err = call(place)
 	if err == nil {
 		ending = window.Succeeded
-	} else if IsOverload(err) || errors.Is(err, context.DeadlineExceeded) {
-		ending = window.Overloaded
+	} else if IsOverload(err) {
+		ending = window.Refused
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		ending = window.TimedOut
 	}
 	return result, err
 }

@@ -47,7 +47,7 @@ If the command is interrupted, run it again: it skips the rows that are there.`,
 	f.BoolVar(&o.KeepLast, "keep-last", false, "where rows have the same key, import the last instead of refusing the file")
 	delimiter := f.String("delimiter", "", "the `CHARACTER` between the cells of CSV, or \\t (default: a comma, or a tab in a .tsv file)")
 	f.StringVar(&o.Quotes, "quotes", "", "what double quotes `MEAN` in CSV: csv, if they enclose cells, or text (default: csv with commas or semicolons; a cell in doubt is refused)")
-	f.StringVar(&o.Escapes, "escapes", "", "whose `ESCAPES` the backslashes of CSV are: postgres (its text format), mysql, spark or none (default: none, or postgres in a file with tabs and \\N)")
+	f.StringVar(&o.Escapes, "escapes", "", "whose `ESCAPES` the backslashes of CSV are: postgres (its text format), mysql, spark or none (default: none; a cell in doubt is refused)")
 	f.StringArrayVar(&o.Nulls, "null", nil, "a `CELL` of CSV that stands for null, as the file has it; may be repeated (default: an empty cell without quotes, or \\N among escapes)")
 	f.StringSliceVar(&o.Columns, "columns", nil, "the `NAMES` of the columns, with commas between, for CSV that has no header")
 	f.StringVar(&o.Existing, "existing", "", "`WHAT` to do with keys that have another value or were deleted: keep or overwrite (default: keep them, and exit with an error)")

@@ -49,8 +49,8 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 	setFormat := kafkaFormatFlags(cmd, &cfg)
 	secure, login := kafkaTLSFlags(cmd), kafkaLoginFlags(cmd)
 	require(cmd, "brokers")
-	return sinkVerb(cmd, "topic", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
-		cfg.Name, cfg.Tables = name, set
+	sinkVerb(cmd, "topic", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
+		cfg.Name, cfg.Tables, cfg.OwnPace = name, set, !f.Changed("interval")
 		if interval, _ := f.GetDuration("interval"); interval >= cfg.TransactionTimeout {
 			return nil, fmt.Errorf("--interval %s must be below --transaction-timeout %s, or the broker would abort each transaction before its commit", interval, cfg.TransactionTimeout)
 		}
@@ -87,6 +87,8 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 		}
 		return kafka.New(cfg)
 	})
+	f.Lookup("interval").Usage += "; without this flag, 2ms for each partition of the topics if that is less"
+	return cmd
 }
 
 // kafkaFormatFlags returns a function that completes cfg from them.

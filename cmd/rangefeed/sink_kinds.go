@@ -62,6 +62,7 @@ a document back, and never revives a deleted one.`,
 	f := cmd.Flags()
 	f.StringVar(&cfg.URL, "url", "", "the cluster's `URL`, with user and password if it needs them (required)")
 	f.BoolVar(&cfg.KeepClusterSettings, "keep-cluster-settings", false, "do not turn off OpenSearch's partial results, with which a search of several indexes can leave one out")
+	f.BoolVar(&cfg.ColumnsInPlace, "columns-in-place", false, "add or drop columns in an index that is being searched, although only some hits have them until that is done")
 	f.StringArrayVar(&cfg.Replace, "replace", nil, "take over the aliases of the index `OLD` once this one has caught up with it; with several tables, repeat it with TABLE=OLD for each")
 	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust, in place of the system's")
 	require(cmd, "url")

@@ -133,7 +133,7 @@ func aPause(s *site) func(*site, bool) {
 	_, err := s.feed.PauseSink(s.t.Context(), as.Name)
 	must(s.t, err)
 	return func(next *site, _ bool) {
-		if paused, err := next.feed.AttendSink(s.t.Context(), as, nil); err != nil || !paused {
+		if wanted, err := next.feed.AttendSink(s.t.Context(), as, nil); err != nil || !wanted.Paused {
 			s.t.Errorf("the new cluster does not keep the sink paused (%v)", err)
 		}
 		if kept, err := next.feed.ResumeSink(s.t.Context(), as.Name); err != nil || len(kept.Sinks) > 0 && kept.Sinks[0].Paused != 0 {

@@ -49,8 +49,8 @@ func TestAStandbyOpensWithItsParentsHorizonAndAcknowledgements(t *testing.T) {
 		})
 	})
 	p.documented("promote --control").succeeds()
-	if node.Wait(); opened.Horizons.Top() < backup {
-		t.Errorf("a node was opened with the horizon %s, below the backup at %s", opened.Horizons.Top(), backup)
+	if node.Wait(); opened.Horizons.Bottom() < backup {
+		t.Errorf("a node was opened with horizons from %s to %s, below the backup at %s", opened.Horizons.Bottom(), opened.Horizons.Top(), backup)
 	}
 	if got, err := p.standby.feed.Consumer(t.Context(), "search"); err != nil || got.TS != acknowledged {
 		t.Errorf("the consumer is at %s (%v), and had acknowledged %s", got.TS, err, acknowledged)

@@ -47,6 +47,7 @@ func TestPromisesHold(t *testing.T) {
 		{"lost zones", func(c *verify.Config) {
 			c.Stores, c.Zones, c.Duration, c.Faults = 7, 3, 40*time.Second, []string{fault.ZoneLoss, "reshape"}
 		}},
+		{"log of decisions", func(c *verify.Config) { c.DecisionLog, c.Duration = verify.Switching, 20*time.Second }},
 	} {
 		cfg := verify.Defaults()
 		cfg.Seed, cfg.Patience, cfg.Binary = uint64(100+i), 2*time.Minute, clustertest.Binary(t)

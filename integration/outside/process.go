@@ -119,7 +119,8 @@ var ShortLivedJVM = []string{"-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSi
 // Java returns a command that runs a class among one of the fetched sets of jars.
 func Java(jars string, args ...string) *exec.Cmd {
 	classpath := Fetched(jars) + ":" + Fetched(jars, "*")
-	options := []string{"-Xmx2g", "-cp", classpath}
+	// Java ignores TMPDIR, which the scheduler empties after each test. Each Flink that is killed leaves a jar of 45 MB.
+	options := []string{"-Xmx2g", "-Djava.io.tmpdir=" + os.TempDir(), "-cp", classpath}
 	if flag.Lookup("test.bench").Value.String() == "" {
 		options = append(options, ShortLivedJVM...)
 	}

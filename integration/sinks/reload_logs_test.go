@@ -142,7 +142,7 @@ var reloadedKinds = map[string]reloadedKind{
 					}
 				}
 			}
-			get(t, url+"/_refresh")
+			get(t, url+"/_refresh?expand_wildcards=all")
 			must(t, json.Unmarshal([]byte(get(t, url+"/"+name+"_invoices/_search?size=10000")), &found))
 			rows := map[string]string{}
 			for _, hit := range found.Hits.Hits {

@@ -403,6 +403,10 @@ func TestRowsThatNewRulesBringInAndThatDoNotFitHoldTheirPeriodOpen(t *testing.T)
 
 	// A reload waits for the correction of a version that was discarded under the earlier rules, and no longer.
 	for _, c := range []struct{ key, sound, where, want string }{{"bad", "7", "!value.draft", "1 0"}, {"final", "1", "value.draft", "377 0"}} {
+		before, err := os.ReadFile(d.file)
+		declare(c.where, "decimal(3,0)")
+		d.order(0, "reload", "--tables", d.file) // Now, so that the rules can change before the correction.
+		must(t, err, os.WriteFile(d.file, before, 0o600))
 		put(c.key, `"?"`)
 		d.sink("--until", l.now(t).String()).exits(0, "")
 		uncorrected := l.now(t).String()
@@ -410,7 +414,6 @@ func TestRowsThatNewRulesBringInAndThatDoNotFitHoldTheirPeriodOpen(t *testing.T)
 		corrected := l.now(t).String()
 		d.sink("--until=0", "--discard", "late/invoice/"+c.key).exits(0, "")
 		declare(c.where, "decimal(3,0)")
-		d.order(0, "reload", "--tables", d.file)
 		d.sink("--until", uncorrected).exits(1, "cannot finish the reload")
 		d.sink("--until", corrected).exits(0, "has been reloaded")
 		if sync().exits(0, ""); billed() != c.want {
@@ -478,7 +481,7 @@ func TestALedgerThatIsRestoredFromBeforeTwoChangesOfItsRulesRepeatsBoth(t *testi
 	manage(`DROP DATABASE live`)
 	manage(`ALTER DATABASE backup RENAME TO live`)
 	d.conn = connect(t, url)
-	sync().exits(1, "needs a tables file with the rules [where value.amount < 70]")
+	sync().exits(1, "needs a tables file with the rules [where value.amount < 70]").exits(1, "first start it with those and no --until")
 	d.declare(smallOnly)
 	sync().exits(1, "--until "+second.String()) // It would bill the later periods by these rules.
 	d.sink("--until", second.String()).exits(0, "has been reloaded")

@@ -78,7 +78,7 @@ func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 		"opensearch": func(t *testing.T) destination {
 			url := outside.StartOpenSearch(t).URL
 			return destination{[]string{"--url", url}, func() string {
-				return get(t, url+"/_refresh") + get(t, url+"/loads-storage/_search?size=100") + get(t, url+"/loads/_count")
+				return get(t, url+"/_refresh?expand_wildcards=all") + get(t, url+"/loads-storage/_search?size=100") + get(t, url+"/loads/_count")
 			}, []string{`{"count":2,`}}
 		},
 		"kafka": func(t *testing.T) destination {

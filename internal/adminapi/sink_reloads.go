@@ -19,14 +19,21 @@ type SinkReload struct {
 	At timestamp.TS `json:"at,omitempty"`
 	// FinishedBy lists the partitions that have carried it out.
 	FinishedBy []uint32 `json:"finished_by,omitempty"`
+	// Follows is the Ordered of the table's last earlier order that had an At, if the cluster has forgotten that one.
+	Follows timestamp.TS `json:"follows,omitempty"`
+	// Fingerprint is, with At, that of the secret by which the rules hash, if they do.
+	Fingerprint string `json:"fingerprint,omitempty"`
 }
 
 // SinkReloadOf undoes Encode.
 func SinkReloadOf(o *pb.SinkReload) SinkReload {
-	return SinkReload{timestamp.TS(o.Ordered), o.Table, o.Prefix, o.Rules, o.Retire, timestamp.TS(o.At), o.FinishedBy}
+	return SinkReload{timestamp.TS(o.Ordered), o.Table, o.Prefix, o.Rules, o.Retire, timestamp.TS(o.At), o.FinishedBy, timestamp.TS(o.Follows), o.Fingerprint}
 }
 
 // Encode returns the order as nodes take it.
 func (o SinkReload) Encode() *pb.SinkReload {
-	return &pb.SinkReload{Ordered: uint64(o.Ordered), Table: o.Table, Prefix: o.Prefix, Rules: o.Rules, Retire: o.Retire, At: uint64(o.At), FinishedBy: o.FinishedBy}
+	return &pb.SinkReload{
+		Ordered: uint64(o.Ordered), Table: o.Table, Prefix: o.Prefix, Rules: o.Rules, Retire: o.Retire,
+		At: uint64(o.At), FinishedBy: o.FinishedBy, Follows: uint64(o.Follows), Fingerprint: o.Fingerprint,
+	}
 }

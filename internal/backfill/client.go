@@ -60,6 +60,8 @@ type Client struct {
 	largeRows chan struct{}
 	// sweepCalls has a token for each answer of Sweep that is awaited, or has not been passed on.
 	sweepCalls chan struct{}
+	// smallCalls has one for each small answer of Scan, likewise.
+	smallCalls chan struct{}
 }
 
 // Keys selects the keys in both Set and Partition. The zero value is all of them.
@@ -71,6 +73,8 @@ type Keys struct {
 	Kept bool
 	// IDs has Scan read transactions' ids in place of changes.
 	IDs bool
+	// Previous has Scan give each change with the value that it has replaced, or as a delete if it has replaced none.
+	Previous bool
 }
 
 // New returns a Client, which dials stores as it needs them.
@@ -86,6 +90,7 @@ func New(cfg Config) *Client {
 		return view.StoreAddresses()
 	}
 	c := &Client{cfg: cfg, routes: newRoutes(cfg.Directory), largeRows: make(chan struct{}, maxLargeRows), sweepCalls: make(chan struct{}, maxSweepCalls)}
+	c.smallCalls = make(chan struct{}, maxSmallCalls)
 	c.conns = rpc.NewPool(func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 		present := members()
 		for known := range c.heard.Range {

@@ -19,11 +19,10 @@ import (
 )
 
 const (
-	// maxStoresAtOnce bounds a read's calls in flight, and so its memory.
-	maxStoresAtOnce = 16
-	// A wide read asks more stores at once, each for a part of CallBytes.
-	maxStoresWide = 512
-	wideCallShare = 8
+	// A read asks up to maxStoresAtOnce. Only maxLargeCalls of its calls are for CallBytes, which bounds its memory.
+	maxStoresAtOnce, maxLargeCalls = 512, 16
+	// The others are for one part in smallCallShare of that, and all of a client's reads share maxSmallCalls of them.
+	smallCallShare, maxSmallCalls = 8, 512
 	// A call names twice as many parts as the last one finished, within these bounds. The
 	// store's loop looks up every one, and hands back those that there was no room for.
 	minPartsPerCall = 8
@@ -35,16 +34,6 @@ const (
 // do not overlap, and it may keep the block. While it blocks, the stores hold
 // nothing for this reader.
 func (c *Client) Scan(ctx context.Context, keys Keys, from, until timestamp.TS, emit func(change.Block) error) error {
-	return c.scan(ctx, keys, from, until, maxStoresAtOnce, emit)
-}
-
-// ScanWide is Scan for a long stretch of time. It keeps every store of a large cluster at work,
-// at the price of more memory: up to a quarter of CallBytes for each, beyond what Scan takes.
-func (c *Client) ScanWide(ctx context.Context, keys Keys, from, until timestamp.TS, emit func(change.Block) error) error {
-	return c.scan(ctx, keys, from, until, maxStoresWide, emit)
-}
-
-func (c *Client) scan(ctx context.Context, keys Keys, from, until timestamp.TS, storesAtOnce int, emit func(change.Block) error) error {
 	if until <= from {
 		return nil
 	}
@@ -55,7 +44,10 @@ func (c *Client) scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 	if keys.IDs {
 		kind = pb.HistoryRequest_KIND_IDS
 	}
-	return c.read(ctx, query{kind: kind, partition: keys.Partition, from: from, until: until}, keys.Set, storesAtOnce,
+	if keys.Previous {
+		kind = pb.HistoryRequest_KIND_PREVIOUS
+	}
+	return c.read(ctx, query{kind: kind, partition: keys.Partition, from: from, until: until}, keys.Set,
 		func(resp *pb.HistoryResponse) error {
 			if len(resp.GetChanges()) == 0 {
 				return nil
@@ -71,7 +63,7 @@ func (c *Client) Sum(ctx context.Context, keys Keys, from, until timestamp.TS) (
 	if keys.Kept {
 		kind = pb.HistoryRequest_KIND_KEPT_SUM
 	}
-	err := c.read(ctx, query{kind: kind, partition: keys.Partition, from: from, until: until}, keys.Set, maxStoresWide,
+	err := c.read(ctx, query{kind: kind, partition: keys.Partition, from: from, until: until}, keys.Set,
 		func(resp *pb.HistoryResponse) error {
 			sum = sum.Plus(change.Sum{Count: resp.GetCount(), Digest: resp.GetDigest()})
 			return nil
@@ -104,13 +96,13 @@ type reading struct {
 
 // read works in rounds: route what is left, let each store read its share to
 // the end, and gather what they could not.
-func (c *Client) read(ctx context.Context, q query, keys span.Set, storesAtOnce int, take func(*pb.HistoryResponse) error) error {
+func (c *Client) read(ctx context.Context, q query, keys span.Set, take func(*pb.HistoryResponse) error) error {
 	if keys.Empty() {
 		return nil
 	}
-	largeCalls := maxStoresAtOnce
+	largeCalls := maxLargeCalls
 	if q.kind == pb.HistoryRequest_KIND_SUM || q.kind == pb.HistoryRequest_KIND_KEPT_SUM { // The answer is a sum, however much was read.
-		largeCalls = storesAtOnce
+		largeCalls = maxStoresAtOnce
 	}
 	r := &reading{Client: c, query: q, take: take, large: make(chan struct{}, largeCalls)}
 	var parts []*pb.HistoryPart
@@ -125,7 +117,7 @@ func (c *Client) read(ctx context.Context, q query, keys span.Set, storesAtOnce 
 		r.later, r.failed, r.began = shares[0], false, time.Now()
 		delete(shares, 0)
 		g, ctx2 := errgroup.WithContext(ctx)
-		g.SetLimit(storesAtOnce)
+		g.SetLimit(maxStoresAtOnce)
 		for store, parts := range shares {
 			g.Go(func() error { return r.readShare(ctx2, &share{store: store, parts: parts}) })
 		}
@@ -203,22 +195,40 @@ func (r *reading) readShare(ctx context.Context, s *share) (err error) {
 // asked for by a whole value, and hundreds of those at once would not fit in memory. So gRPC
 // is told to drop one that does, and the call then waits for a token, as does one that expects such a value.
 func (r *reading) readSome(ctx context.Context, s *share, n int) error {
-	select {
-	case r.large <- struct{}{}:
-	default:
-		if small := max(r.cfg.CallBytes/wideCallShare, 1); s.changeBytes < 2*small {
-			n := s.fit(n, small)
-			resp, err := r.call(ctx, s.store, r.query, s.parts[:n], r.failures, small, grpc.MaxCallRecvMsgSize(2*small))
-			if status.Code(err) != codes.ResourceExhausted {
-				return r.settle(ctx, s, n, resp, err)
-			}
+	small := max(r.cfg.CallBytes/smallCallShare, 1)
+	if r.takeToken(s.changeBytes < 2*small) == r.smallCalls {
+		n := s.fit(n, small)
+		resp, err := r.call(ctx, s.store, r.query, s.parts[:n], r.failures, small, grpc.MaxCallRecvMsgSize(2*small))
+		if status.Code(err) != codes.ResourceExhausted {
+			defer func() { <-r.smallCalls }()
+			return r.settle(ctx, s, n, resp, err)
 		}
-		r.large <- struct{}{} // Its holders end with ctx.
+		<-r.smallCalls
+		r.takeToken(false)
 	}
 	defer func() { <-r.large }()
 	n = s.fit(n, r.cfg.CallBytes)
 	resp, err := r.call(ctx, s.store, r.query, s.parts[:n], r.failures, r.cfg.CallBytes)
 	return r.settle(ctx, s, n, resp, err)
+}
+
+// takeToken returns where the token is to be given back. The holders of the large ones end with the read, so it waits no longer than that.
+func (r *reading) takeToken(smallWillDo bool) chan struct{} {
+	select {
+	case r.large <- struct{}{}:
+		return r.large
+	default:
+	}
+	small := r.smallCalls
+	if !smallWillDo {
+		small = nil
+	}
+	select {
+	case r.large <- struct{}{}:
+		return r.large
+	case small <- struct{}{}:
+		return small
+	}
 }
 
 // settle takes the outcome of a call for the first n parts, and leaves in s those still to read.

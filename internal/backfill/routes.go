@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rangefeed/rangefeed/internal/routecache"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -13,6 +15,9 @@ import (
 // doubtAfterRetries is how often a store may say that some keys are not yet resolved before
 // the directory is asked again. One that was deposed unawares would say so for ever.
 const doubtAfterRetries = 4
+
+// Spans without routes are asked for separately if minRoutesBetweenGaps lie between them, and maxGapsAtOnce at a time.
+const minRoutesBetweenGaps, maxGapsAtOnce = 128, 8
 
 // A route leads to the store last known to lead some keys, or to 0 if none is known.
 type route = routecache.Route[uint64]
@@ -30,70 +35,82 @@ func newRoutes(directory Directory) routes {
 	return routes{directory: directory, known: routecache.New[uint64]()}
 }
 
-// find tiles spans, which must ascend, with routes. It asks the directory at
-// most once.
+// gaps are the spans to ask the directory for, in order.
+type gaps []span.Span
+
+// addGapLocked joins sp to the last gap, unless many routes are known between them. A few leaders are
+// always moving in a large cluster, and one span around all of those would have the directory list nearly every range.
+func (r *routes) addGapLocked(g gaps, sp span.Span) gaps {
+	if n := len(g); n > 0 && !r.known.HasBetween(g[n-1].End, sp.Start, minRoutesBetweenGaps) {
+		g[n-1].End = sp.End
+		return g
+	}
+	return append(g, sp)
+}
+
+// fill asks the directory once for each gap.
+func (r *routes) fill(ctx context.Context, unknown gaps) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(maxGapsAtOnce)
+	for _, sp := range unknown {
+		g.Go(func() error {
+			states, err := r.directory.Ranges(ctx, sp)
+			r.learn(states)
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// find tiles spans, which must ascend, with routes.
 func (r *routes) find(ctx context.Context, spans []span.Span) ([][]route, error) {
-	found, unknown, missed := r.cached(spans)
-	if !missed {
+	found, unknown := r.cached(spans)
+	if len(unknown) == 0 {
 		return found, nil
 	}
-	states, err := r.directory.Ranges(ctx, unknown)
-	if err != nil {
+	if err := r.fill(ctx, unknown); err != nil {
 		return nil, err
 	}
-	r.learn(states)
-	found, _, _ = r.cached(spans)
+	found, _ = r.cached(spans)
 	return found, nil
 }
 
 // leaders returns the store of each of n keys, which must ascend. A lookup has thousands of keys in a few ranges.
 func (r *routes) leaders(ctx context.Context, n int, key func(i int) []byte) ([]uint64, error) {
-	stores, unknown, missed := r.cachedLeaders(n, key)
-	if !missed {
+	stores, unknown := r.cachedLeaders(n, key)
+	if len(unknown) == 0 {
 		return stores, nil
 	}
-	states, err := r.directory.Ranges(ctx, unknown)
-	if err != nil {
+	if err := r.fill(ctx, unknown); err != nil {
 		return nil, err
 	}
-	r.learn(states)
-	stores, _, _ = r.cachedLeaders(n, key)
+	stores, _ = r.cachedLeaders(n, key)
 	return stores, nil
 }
 
-func (r *routes) cachedLeaders(n int, key func(i int) []byte) (stores []uint64, unknown span.Span, missed bool) {
+func (r *routes) cachedLeaders(n int, key func(i int) []byte) (stores []uint64, unknown gaps) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	stores = make([]uint64, n)
 	var last route
 	for i := range stores {
 		if last.Target == 0 || !last.Span.Contains(key(i)) {
-			last = route{}
-			for _, known := range r.known.Overlapping(span.Key(key(i))) {
-				last = known
-			}
+			last, _ = r.known.Find(key(i))
 		}
 		if stores[i] = last.Target; last.Target == 0 {
-			if !missed {
-				unknown.Start, missed = key(i), true
-			}
-			unknown.End = span.Key(key(i)).End
+			unknown = r.addGapLocked(unknown, span.Key(key(i)))
 		}
 	}
-	return stores, unknown, missed
+	return stores, unknown
 }
 
-// cached also returns one span around all the keys that have no route.
-func (r *routes) cached(spans []span.Span) (found [][]route, unknown span.Span, missed bool) {
+func (r *routes) cached(spans []span.Span) (found [][]route, unknown gaps) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	found = make([][]route, len(spans))
 	for i, rest := range spans {
 		gap := func(sp span.Span) {
-			if !missed {
-				unknown.Start, missed = sp.Start, true
-			}
-			unknown.End = sp.End
+			unknown = r.addGapLocked(unknown, sp)
 			found[i] = append(found[i], route{Span: sp})
 		}
 		finished := false
@@ -109,7 +126,7 @@ func (r *routes) cached(spans []span.Span) (found [][]route, unknown span.Span, 
 			gap(rest)
 		}
 	}
-	return found, unknown, missed
+	return found, unknown
 }
 
 func (r *routes) learn(states []*pb.RangeState) {

@@ -56,8 +56,8 @@
 // Four things are not bounded by it, so allow for them:
 //
 //   - The frontier takes some hundreds of bytes for each range, and a waiting stream holds a frame of up to 256 KiB. Our
-//     benchmarks used "--memory 1GiB" for 400 simulated stores, and 2 GiB for 1,000. While a spool fills, each store's
-//     answer takes up to 128 KiB.
+//     benchmarks used "--memory 1GiB" for 400 simulated stores, and 2 GiB for 1,000. A scan asks all the stores at
+//     once, and up to 512 of their answers take 128 KiB each.
 //   - A feed that is not being read holds one batch: 64 KiB, or one change if that is larger. A narrow feed also holds up to
 //     128 KiB of notes on where its changes lie. One that shares its changes with others holds up to about 300 KiB of those.
 //     Up to eight feeds that are behind the log's end read, and may hold, three times as much. With before=true a feed also
@@ -146,7 +146,8 @@
 //
 // Snapshots, readers that are more than five seconds behind, and a capture node that merges a feed in key order use one node
 // at a time, as with never. A feed with previous values opens a second stream only after half a second of silence, or once
-// its node trails by 200 ms.
+// its node trails by 200 ms. A reader that is more than five seconds behind its node leaves it only if that node falls silent
+// or stands still, or if the reader has gained nothing for 30 s. Another node would have to begin the stores' scans again.
 //
 // The Python and Java clients read from one node, which merges the shards for them. When that node's bytes are overdue, they
 // ask the other nodes and then their own whether they answer. If only another does, they resume there, which takes about a
@@ -226,6 +227,9 @@
 //     A feed that is far behind begins the next lookup before it sends the last. That is the case for history that nobody
 //     asked for at the time, for what a new leader or a restarted node catches up on, for order=key, and mostly for a live
 //     feed of some prefixes.
+//   - A feed in commit order that has looked up 8,192 values in a row, and is five seconds behind, has the stores scan for
+//     the rest. They come through slices and spools of their own, as the changes of a gap do. If the scan brings nothing
+//     for five seconds, the feed goes back to lookups.
 //   - With order=key, a change whose range does not answer is postponed, with its key's later changes and the checkpoints,
 //     and other keys go on. A feed that has postponed 1 MiB waits for 5 s, and then drops that range's changes and goes on.
 //     It closes once the range answers, to be resumed. A feed still waits for a store that leads the range and is only slow.

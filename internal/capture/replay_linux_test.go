@@ -35,10 +35,6 @@ func (*steadyHistory) Oldest(span.Span) frontier.Status {
 	return frontier.Status{Resolved: timestamp.Max}
 }
 
-func (h *steadyHistory) ScanWide(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
-	return h.Scan(ctx, keys, from, until, emit)
-}
-
 // Scan goes through all the time for one key after another, as the stores do.
 func (h *steadyHistory) Scan(_ context.Context, _ backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
 	const answerBytes, millisecond, stride = 64 << 10, 1 << timestamp.LogicalBits, 97

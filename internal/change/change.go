@@ -164,6 +164,11 @@ func (p Partition) Contains(key []byte) bool {
 	return p.Of <= 1 || PartitionOf(key, p.Of) == p.Index
 }
 
+// Covers reports whether every key of o is in the partition.
+func (p Partition) Covers(o Partition) bool {
+	return p.Of <= 1 || o.Of >= p.Of && o.Of%p.Of == 0 && o.Index%p.Of == p.Index
+}
+
 // HasHash is Contains for a key whose XXH64 is known.
 func (p Partition) HasHash(hash uint64) bool {
 	if p.Of&(p.Of-1) == 0 { // A division would cost more than all else in a look at an index.

@@ -76,3 +76,23 @@ func FuzzCheckedBlockEncodesBackToItself(f *testing.F) {
 		}
 	})
 }
+
+func TestAPartitionCoversAnotherOnlyIfItHasAllItsKeys(t *testing.T) {
+	all := []Partition{{}}
+	for of := range uint32(9) {
+		for index := range of {
+			all = append(all, Partition{index, of})
+		}
+	}
+	for _, p := range all {
+		for _, o := range all {
+			want := true
+			for hash := range uint64(64) {
+				want = want && (p.HasHash(hash) || !o.HasHash(hash))
+			}
+			if p.Covers(o) != want {
+				t.Errorf("%v covers %v: %v", p, o, !want)
+			}
+		}
+	}
+}

@@ -114,7 +114,7 @@ func (c *Client) ask(ctx context.Context, key []byte, limit int) (end []byte, er
 		err = control.Invoke(ctx, "/pdpb.PD/ScanRegions", &pdpb.ScanRegionsRequest{Header: control.Header(), StartKey: encoded, Limit: int32(limit)}, &found)
 	} else {
 		var one pdpb.GetRegionResponse
-		err = control.Invoke(metadata.AppendToOutgoingContext(ctx, pb.AtOnceHeader, "1"), "/pdpb.PD/GetRegion", &pdpb.GetRegionRequest{Header: control.Header(), RegionKey: encoded}, &one)
+		err = control.Invoke(metadata.AppendToOutgoingContext(ctx, pb.AtOnceHeader, pb.AtOnce), "/pdpb.PD/GetRegion", &pdpb.GetRegionRequest{Header: control.Header(), RegionKey: encoded}, &one)
 		found.Regions = []*pdpb.Region{{Region: one.Region, Leader: one.Leader}}
 	}
 	if err != nil {

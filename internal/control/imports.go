@@ -69,6 +69,27 @@ func (s *server) postImportsTrust(w http.ResponseWriter, r *http.Request) error 
 	}))
 }
 
+// doubtImports notes that a writer of an earlier release has come. It may be an import from before cluster version 3, which records nothing.
+// An operator's word stands, since any program with an earlier Go client looks the same, and would otherwise undo it at each start.
+func (s *server) doubtImports(ctx context.Context) error {
+	isSettled := func(record *pb.ImportsRecord) bool { return record.SinceFounding || record.UnknownAfter != nil }
+	if isSettled(s.imports.Local()) || s.clusterVersion() < version.Fourth { // No record is trusted before that version.
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumWait)
+	defer cancel()
+	now, err := s.now(ctx)
+	if err != nil {
+		return err
+	}
+	return s.imports.Update(ctx, func(record *pb.ImportsRecord) error {
+		if !isSettled(record) {
+			forgetImports(record, uint64(now))
+		}
+		return nil
+	})
+}
+
 // forgetImports notes that the record may lack the imports that began above ts.
 func forgetImports(record *pb.ImportsRecord, ts uint64) {
 	if record.UnknownAfter == nil || ts < *record.UnknownAfter {

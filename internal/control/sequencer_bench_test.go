@@ -97,7 +97,7 @@ func BenchmarkCrowdOnHosts(b *testing.B) {
 func (k crowd) join(b *testing.B, host string, stores int) []*controltest.Store {
 	world := controltest.NewStores(b, k.control)
 	world.Host, world.WatermarkInterval = host, time.Second
-	return world.Add(stores, stores/8)
+	return world.Add(stores, max(stores/8, 3))
 }
 
 // vote plays the stores from an index on, and their share of the clients.

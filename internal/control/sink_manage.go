@@ -36,6 +36,9 @@ func (s service) AttendSink(ctx context.Context, req *pb.AttendSinkRequest) (*pb
 	if len(req.Reloads) > 0 && err == nil && !s.hasPassedOnSinks() {
 		err = s.updateSinkRecords(ctx, func(r *pb.SinkRecords) { sinks.NoteReloads(r, s.sinks.Local(), req) })
 	}
+	if req.WantsWayMs > 0 && err == nil {
+		err = s.sinks.Update(ctx, func(r *pb.SinksRecord) error { sinks.AskForWay(r, req, now); return nil })
+	}
 	if err != nil {
 		return nil, unavailable(err)
 	}
@@ -43,7 +46,9 @@ func (s service) AttendSink(ctx context.Context, req *pb.AttendSinkRequest) (*pb
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return &pb.AttendSinkResponse{Paused: sinks.PausedAt(r, req.Run.Name), Reloads: sinks.Reloads(r, req.Run.Name)}, nil
+	return &pb.AttendSinkResponse{
+		Paused: sinks.PausedAt(r, req.Run.Name), Reloads: sinks.Reloads(r, req.Run.Name), GiveWayMs: sinks.WayToGive(s.sinks.Local(), req.Run, now),
+	}, nil
 }
 
 func (s service) ManageSinks(ctx context.Context, req *pb.ManageSinksRequest) (*pb.ManageSinksResponse, error) {

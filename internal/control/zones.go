@@ -129,23 +129,34 @@ func (s *server) riskToRanges(lost string, stores []adminapi.Store) (risk string
 }
 
 func riskToControl(lost string, controls []adminapi.Control, size int) string {
-	left := 0
+	left, unzoned := 0, 0
 	for _, c := range controls {
 		if c.Up && outside(c.Zone, lost) {
 			left++
+		} else if c.Up && c.Zone == "" {
+			unzoned++
 		}
 	}
 	if 2*left > size {
 		return ""
+	}
+	if 2*(left+unzoned) > size {
+		return fmt.Sprintf("%d of %d control nodes have no --zone, and may be in this one", unzoned, size)
 	}
 	return fmt.Sprintf("only %d of %d control nodes are up in other zones", left, size)
 }
 
 // riskToFeed finds none in a cluster that has no capture node.
 func riskToFeed(lost string, captures []adminapi.Capture) string {
-	left := slices.DeleteFunc(slices.Clone(captures), func(c adminapi.Capture) bool { return !outside(c.Zone, lost) })
-	if _, whole := adminapi.MissingShards(left); whole || len(captures) == 0 {
+	wholeWithout := func(zones ...string) bool {
+		_, whole := adminapi.MissingShards(slices.DeleteFunc(slices.Clone(captures), func(c adminapi.Capture) bool { return slices.Contains(zones, c.Zone) }))
+		return whole
+	}
+	if len(captures) == 0 || wholeWithout(lost, "") {
 		return ""
+	}
+	if wholeWithout(lost) {
+		return "some capture nodes have no --zone, and may be in this one"
 	}
 	return "some keys have no capture node that is up in another zone"
 }

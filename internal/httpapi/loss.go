@@ -3,6 +3,7 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,4 +66,22 @@ func (p *Params) AcceptedLosses() (ids []string) {
 		ids = append(ids, strings.Split(string(list), ",")...)
 	}
 	return ids
+}
+
+// UnknownLosses returns a warning of the first accepted id that names none of a cluster's losses, or "". It suits a header.
+// Such an id is not refused, since it may stay on a command line after its loss has been forgotten.
+func UnknownLosses(accepted []string, losses []*pb.Loss) string {
+	for _, id := range accepted {
+		if id != "" && !slices.ContainsFunc(losses, func(l *pb.Loss) bool { return l.Id == id }) {
+			return fmt.Sprintf("the accepted id %+.64q names no loss that the cluster remembers, and has no effect; `rangefeed status` shows the losses", id)
+		}
+	}
+	return ""
+}
+
+// Warn adds a warning to a reply, unless it is empty.
+func Warn(w http.ResponseWriter, warning string) {
+	if warning != "" {
+		w.Header().Set("Rangefeed-Warning", warning)
+	}
 }

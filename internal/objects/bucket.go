@@ -51,7 +51,7 @@ func OpenBucket(location, endpoint, region string, keys *credentials.Credentials
 }
 
 func newBucketWith(location, endpoint, region string, keys *credentials.Credentials) (*bucket, error) {
-	u, err := url.Parse(cmp.Or(endpoint, "https://s3.amazonaws.com"))
+	u, err := url.Parse(cmp.Or(endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("the S3 endpoint must look like https://HOST[:PORT]")
 	}

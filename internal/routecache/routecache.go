@@ -61,6 +61,15 @@ func (c *Cache[T]) Overlapping(sp span.Span) (routes []Route[T]) {
 	return routes
 }
 
+// HasBetween reports whether at least n routes start at or after one key, and before another. It looks at no more than that.
+func (c *Cache[T]) HasBetween(start, end []byte, n int) bool {
+	c.byStart.AscendRange(startingAt[T](start), startingAt[T](end), func(Route[T]) bool {
+		n--
+		return n > 0
+	})
+	return n <= 0
+}
+
 // Put adds a route in place of those that start inside sp. A route that starts
 // before sp stays, since the left half of a split range keeps its leader. To
 // keep routes from overlapping, call [Cache.Evict] first.

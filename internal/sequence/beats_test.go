@@ -97,7 +97,7 @@ func TestTheOraclesMessagesDoNotGrowWithTheCluster(t *testing.T) {
 		for _, s := range w.stores {
 			sent += s.received
 		}
-		if most := 16*span + stores*span/beatEvery; sent == 0 || sent > most {
+		if most := 8*span + stores*span/beatEvery; sent == 0 || sent > most {
 			t.Errorf("%d stores were sent %d messages in %d ms, want at most %d", stores, sent, span, most)
 		}
 		if up := float64(stores) / VoteGap(stores).Seconds(); up > 20_000 {

@@ -210,8 +210,16 @@ func TestCompleteBatchesFollowOneAnotherWithinAStretchAndNeverBeyondIt(t *testin
 			covered = append(covered, [2]timestamp.TS{b.After, b.Fence})
 		}
 	}
-	if !slices.Equal(covered, w.stretches) || len(covered) < 3 || len(slices.DeleteFunc(w.batches, (*Batch).Empty)) != int(start) {
-		t.Errorf("the batches cover %v, the stores were told of %v, and %d were logged", covered, w.stretches, len(w.batches))
+	if !slices.Equal(covered, w.stretches) || len(covered) < 3 {
+		t.Errorf("the batches cover %v, and the stores were told of %v", covered, w.stretches)
+	}
+	var logged []string
+	for _, b := range w.batches {
+		logged = append(logged, map[bool]string{false: "commit", true: "end"}[b.Empty()])
+	}
+	// A batch is logged for each commit. An empty one is logged only to end a stretch.
+	if want := []string{"commit", "end", "commit", "commit", "commit", "commit"}; !slices.Equal(logged, want) {
+		t.Errorf("the log has the batches %v, want %v", logged, want)
 	}
 }
 

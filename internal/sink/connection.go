@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -63,12 +64,18 @@ func (r *runner) copy(ctx context.Context) error {
 	if err := r.numbers.release(ctx, w, p); err != nil {
 		return err
 	}
+	if err := r.reloads.secureLast(ctx, auditor{r.source, r.reporter, r.stored}, p); err != nil {
+		return err
+	}
 	r.reporter.noteWait(awaitsPreparation)
 	if p, err = r.prepareTables(ctx, w, p); err != nil {
 		return err
 	}
 	if err := cmp.Or(r.activate(p), r.leftovers.list(ctx, w, p)); err != nil {
 		return err
+	}
+	if r.needs.SharedSchema {
+		r.source.reloads.Store(new(maps.Clone(r.active)))
 	}
 	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
 	for p.Loading {

@@ -31,6 +31,8 @@ type ownership struct {
 	id      string           // Names this instance, as Progress.Owner.
 	started client.Timestamp // Orders it among the instances.
 	claimed bool             // Whether it has owned the progress, on any connection.
+	// contended says that the latest connection was admitted to progress that an earlier instance owns.
+	contended bool
 	// holdsInPlace says that the cluster's holds are not above what the destination needs.
 	holdsInPlace bool
 }
@@ -75,6 +77,7 @@ func (o *ownership) admit(ctx context.Context, stored Progress) error {
 			return Fatal(cmp.Or(err, ErrFenced))
 		}
 	}
+	o.contended = stored.Owner != o.id
 	return nil
 }
 

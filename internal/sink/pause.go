@@ -22,11 +22,14 @@ type attendant struct {
 	*job
 	feed     Feed
 	reporter *reporter
+	stored   *lastStored
 	adopted  *atomic.Bool // Whether the destination has this instance's tables file.
 
 	defined bool
 	paused  atomic.Bool
 	changed chan struct{}
+
+	givesWayUntil atomic.Pointer[time.Time] // See way.go.
 
 	// Each job beside the runner holds busy for reading while it may use the destination, and is cancelled through working.
 	busy    sync.RWMutex
@@ -38,13 +41,14 @@ type attendant struct {
 func (a *attendant) attend(ctx context.Context) {
 	var definition *client.SinkDefinition
 	if !a.defined && a.adopted.Load() && a.reporter.named.Load() {
-		definition = &client.SinkDefinition{Settings: a.settings, Tables: a.needs.Schema.Tables, Columns: a.needs.Schema.Columns}
+		definition = &client.SinkDefinition{Settings: a.settings, Tables: a.needs.Schema.Tables, Columns: a.needs.Schema.Columns, OrdersFrom: a.stored.Load().OrdersFrom}
 	}
-	paused, err := a.feed.AttendSink(ctx, a.reporter.current(), definition)
+	wanted, err := a.feed.AttendSink(ctx, a.reporter.current(), definition)
 	if err != nil && !errors.Is(err, client.ErrNoSinkOrders) { // A cluster that keeps no records has paused nothing.
 		return
 	}
-	if a.defined = a.defined || definition != nil && err == nil; a.paused.Swap(paused) != paused {
+	a.givesWayUntil.Store(new(time.Now().Add(wanted.GiveWay)))
+	if a.defined = a.defined || definition != nil && err == nil; a.paused.Swap(wanted.Paused) != wanted.Paused {
 		select {
 		case a.changed <- struct{}{}:
 		default:

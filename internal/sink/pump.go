@@ -17,6 +17,12 @@ const (
 	relaxedInterval = time.Second
 	backlogAge      = 3 * time.Second
 
+	// A batch that comes within promptBatch was waiting, and more may be. A commit is then put off by drainPause at a time, and
+	// at most until drainLimit after the last. With a short interval, a sink would otherwise spend its time in commits and fall behind.
+	promptBatch = 100 * time.Microsecond
+	drainPause  = time.Millisecond
+	drainLimit  = 100 * time.Millisecond
+
 	// siblingInterval is the least time between two looks at the other partitions' files.
 	siblingInterval = 2 * time.Second
 )
@@ -39,6 +45,9 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 	}
 	defer feed.Close()
 	cut := &cutter{next: p, loads: s.Snapshot, stored: p.Checkpoint, keyOrder: r.needs.KeyOrder, interval: r.cfg.Interval, last: time.Now()}
+	if pacer, ok := w.(Pacer); ok {
+		cut.interval = pacer.Interval(cut.interval)
+	}
 	if s.Rolling {
 		cut.place = new(p.loadPlace())
 	}
@@ -47,7 +56,9 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 	reported, looked := time.Now(), time.Now()
 	for {
 		r.reporter.noteWait(awaitsFeed)
-		b, err := nextBefore(ctx, feed, cut.due(time.Now()))
+		asked := time.Now()
+		b, err := nextBefore(ctx, feed, cut.due(asked))
+		cut.draining = len(b.Changes) > 0 && time.Since(asked) < promptBatch
 		ended := errors.Is(err, io.EOF)
 		if err != nil && !ended {
 			return p, Fatal(err)
@@ -119,7 +130,9 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 			r.pause = 0
 			r.metrics.changes.Add(float64(cut.changes))
 			r.reporter.noteCommitted(cut.changes)
-			cut.committed(time.Now())
+			if cut.committed(time.Now()); !ended {
+				r.giveWay(ctx)
+			}
 		}
 		reported = r.source.logProgress(b, reported)
 		if ended {
@@ -168,6 +181,8 @@ type cutter struct {
 	changes int              // Written since the last commit.
 	last    time.Time        // Of that commit, or of the connection.
 	stored  client.Timestamp // The checkpoint in the destination.
+
+	draining bool // Whether the last batch was already waiting.
 }
 
 func (c *cutter) wrote(b client.Batch, changes []client.Change) {
@@ -219,6 +234,8 @@ func (c *cutter) due(now time.Time) time.Time {
 		return c.last.Add(relaxedInterval)
 	case c.changes == 0 || now.Sub(c.next.Checkpoint.Time()) > backlogAge:
 		return c.last.Add(max(c.interval, relaxedInterval))
+	case c.draining:
+		return c.last.Add(max(c.interval, min(now.Sub(c.last)+drainPause, drainLimit)))
 	}
 	return c.last.Add(c.interval)
 }

@@ -127,7 +127,7 @@ func (j *job) stopForRules(p Progress, until *client.Timestamp) (*client.Timesta
 			until = &a.At
 		}
 		if i := slices.IndexFunc(p.Letters, func(l DeadLetter) bool { return l.Table == t.Name && l.TS <= a.At }); i >= 0 && a.Was != "" && j.needs.EveryVersion && p.Checkpoint >= a.At {
-			return nil, Fatal(fmt.Errorf("the table %s cannot go on to its new rules while the key %q has a dead letter from before them; cure that or discard it, and start the sink again", t.Name, p.Letters[i].Key))
+			return nil, Fatal(fmt.Errorf("the table %s cannot go on to its new rules while the key %q has a dead letter from before them; make that version fit, or correct the key in the store and discard the version, and start the sink again", t.Name, p.Letters[i].Key))
 		}
 	}
 	return until, nil

@@ -30,7 +30,7 @@ type Reload struct {
 	Was string `json:"was,omitempty"`
 	// Loss is the Until of the loss of ranges that the table had outlived, if any. The store's rows then replace the destination's.
 	Loss client.Timestamp `json:"loss,omitempty"`
-	// At is the highest checkpoint that had been stored without the order.
+	// At is the highest checkpoint that had been stored without the order. In a ledger, new rules and a retirement never begin before the order.
 	At client.Timestamp `json:"at"`
 	// Fenced is a time by which no instance without the order could write any more. It is only for Needs.KeyOrder.
 	Fenced client.Timestamp `json:"fenced,omitempty"`
@@ -99,9 +99,7 @@ func (all reloadOrders) untaken(p Progress, table string) reloadOrders {
 // next passes over the orders that a later one makes needless. One that has been billed is never needless.
 func (all reloadOrders) next() (client.SinkReload, bool) {
 	for i, o := range all {
-		covers := func(later client.SinkReload) bool {
-			return later.Retire || len(later.Prefix) == 0 && (later.Rules != nil || o.Rules == nil)
-		}
+		covers := func(later client.SinkReload) bool { return later.Encode().Covers(o.Encode()) }
 		if o.At != 0 || o.Retire || !slices.ContainsFunc(all[i+1:], covers) {
 			return o, true
 		}
@@ -116,12 +114,19 @@ func (all reloadOrders) permit(p Progress, table, settings string) bool {
 	})
 }
 
+// restoreSteps follows an --until. That alone brings a destination no further if its next order needs other rules.
+const restoreSteps = `; if rules are named here, first start it with those and no --until, as "Restore a backup from before the change" in docs/sinks/reload.md describes`
+
 // planReloads returns the orders that can be taken now. It is given the progress of each partition that takes them in one step.
 func (j *job) planReloads(orders reloadOrders, partitions []Progress) (map[string]Reload, error) {
 	var due map[string]Reload
 	for i := 0; i < len(j.needs.Tables.Tables) && len(partitions) > 0; i++ {
 		t, p := j.needs.Tables.Tables[i], partitions[0]
 		untaken := orders.untaken(p, t.Name)
+		if i := slices.IndexFunc(untaken, func(o client.SinkReload) bool { return o.Follows > max(p.Reloads[t.Name].Order, p.OrdersFrom) }); i >= 0 {
+			return nil, Fatal(fmt.Errorf("this destination has been set back to before the order of %s for the table %s, which the cluster no longer has, so its bills would differ from those that were given; "+
+				"nothing has been changed: restore a later backup, or load a new destination", untaken[i].Follows.Time().Format(time.RFC3339), t.Name))
+		}
 		r, obstacle, err := j.planReload(t, untaken, partitions)
 		if err != nil {
 			return nil, Fatal(err)
@@ -130,7 +135,7 @@ func (j *job) planReloads(orders reloadOrders, partitions []Progress) (map[strin
 		for _, o := range untaken {
 			if until := j.cfg.Until; o.At != 0 && o.Ordered != r.Order && (until == nil || *until > o.At) {
 				return nil, Fatal(fmt.Errorf("this destination has been set back to before the table %s was reloaded or retired at %s, and must repeat that for its bills to be the same, but %s; "+
-					"nothing has been changed: for now the sink runs only with --until %[2]s", t.Name, o.At, cmp.Or(obstacle, "an earlier order comes first")))
+					"nothing has been changed: for now the sink runs only with --until %[2]s"+restoreSteps, t.Name, o.At, cmp.Or(obstacle, "an earlier order comes first")))
 			}
 		}
 		if r.Order != 0 {
@@ -170,12 +175,17 @@ func (j *job) planReload(t *tables.Table, untaken reloadOrders, partitions []Pro
 	case o.At != 0 && r.At > o.At:
 		return r, "", fmt.Errorf("the table %s was reloaded or retired at %s, and this destination has passed that time without it, so its bills would differ from those that were given; "+
 			"restore a backup from before that time or from after it, or load a new destination", t.Name, o.At)
+	case obstacle == "" && o.Fingerprint != "" && o.Fingerprint != j.needs.Tables.Secret.Fingerprint():
+		return r, "", tables.ErrOtherSecret
 	case obstacle == "":
+		if j.needs.EveryVersion && (r.Was != "" || r.Retires) { // A ledger that is behind bills the time before the order as it would have then.
+			r.At = max(r.At, o.Ordered)
+		}
 		r.At = cmp.Or(o.At, r.At)
 		return r, "", nil
 	case r.Was != "" && o.At != 0:
 		return r, "", fmt.Errorf("this destination has been set back to before the table %s was reloaded or retired at %s, and must repeat that for its bills to be the same, but %s; "+
-			"nothing has been changed: until then the sink runs only with the rules that the destination has, and with --until %[2]s", t.Name, o.At, obstacle)
+			"nothing has been changed: until then the sink runs only with the rules that the destination has, and with --until %[2]s"+restoreSteps, t.Name, o.At, obstacle)
 	case r.Was != "" && !slices.Contains(p.Unproved, t.Name):
 		return r, "", fmt.Errorf("the table %s cannot take its new rules yet, because %s; nothing has been changed: until then, run the sink with the earlier tables file", t.Name, obstacle)
 	}
@@ -329,7 +339,9 @@ func SecureReloads(ctx context.Context, feed Feed, cfg Config, s Schema) error {
 	for table, r := range s.Reloads {
 		o := client.SinkReload{Ordered: r.Order, Table: table, Prefix: []byte(r.Prefix), Retire: r.Retires, At: r.At}
 		if r.Was != "" {
-			o.Rules = new(tables.RulesOf(s.Tables[table]))
+			if o.Rules = new(tables.RulesOf(s.Tables[table])); tables.HasHashes(s.Tables[table]) {
+				o.Fingerprint = s.Fingerprint
+			}
 		}
 		if r.Alters() {
 			dated = append(dated, o)
@@ -348,6 +360,27 @@ func SecureReloads(ctx context.Context, feed Feed, cfg Config, s Schema) error {
 		}
 	}
 	return err
+}
+
+// secureLast comes before a ledger takes an order. That replaces the table's last one in the progress, and no period may have closed since.
+func (w *reloadWatch) secureLast(ctx context.Context, feed Feed, p Progress) error {
+	for table := range p.Reloads {
+		if w.needs.EveryVersion && len(w.orders.untaken(p, table)) > 0 {
+			return SecureReloads(ctx, feed, w.cfg, p.Schema)
+		}
+	}
+	return nil
+}
+
+// AwaitsReload reports whether no period can be closed for now. A run that ends before an order has any effect closes its own. Any other
+// leaves them until after the reload, which may have to mend the table first.
+func (p Progress) AwaitsReload(until *client.Timestamp) bool {
+	for table, r := range p.Reloads {
+		if p.Reloading(table) && (r.Was == "" || until == nil || *until == 0 || max(*until, p.Checkpoint) > r.At) {
+			return true
+		}
+	}
+	return false
 }
 
 // SinkReloads speaks for this instance, so that only the latest owner gives an order its time.

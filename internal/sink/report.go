@@ -98,6 +98,7 @@ const (
 	awaitsWrite       = "the destination, to take changes"
 	awaitsCommit      = "the destination, to commit"
 	awaitsPreparation = "the destination, to bring its tables up to date"
+	awaitsSuccessor   = "a later copy, to take over"
 )
 
 func (r *reporter) noteWait(awaited string) {

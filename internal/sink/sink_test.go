@@ -57,8 +57,12 @@ func (*scriptedFeed) SinkReloads(context.Context, client.SinkReport, []client.Si
 	return nil, nil
 }
 
-func (*scriptedFeed) AttendSink(context.Context, client.SinkReport, *client.SinkDefinition) (bool, error) {
-	return false, nil
+func (*scriptedFeed) AttendSink(context.Context, client.SinkReport, *client.SinkDefinition) (client.SinkAttendance, error) {
+	return client.SinkAttendance{}, nil
+}
+
+func (*scriptedFeed) AskForWay(context.Context, string, client.Timestamp, time.Duration) error {
+	return nil
 }
 
 func (*scriptedFeed) SinkOrders(context.Context, client.SinkOrdersRequest) (client.SinkOrders, error) {

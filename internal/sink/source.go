@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -26,7 +27,8 @@ type Feed interface {
 	RecoveriesUnknown(ctx context.Context) (*client.Timestamp, error)
 	SinkOrders(ctx context.Context, r client.SinkOrdersRequest) (client.SinkOrders, error)
 	SinkReceipts(ctx context.Context, as client.SinkReport, after client.Timestamp, add []client.SinkReceipt) (client.SinkReceipts, error)
-	AttendSink(ctx context.Context, as client.SinkReport, definition *client.SinkDefinition) (paused bool, _ error)
+	AttendSink(ctx context.Context, as client.SinkReport, definition *client.SinkDefinition) (client.SinkAttendance, error)
+	AskForWay(ctx context.Context, name string, started client.Timestamp, while time.Duration) error
 	SinkReloads(ctx context.Context, as client.SinkReport, some []client.SinkReload) ([]client.SinkReload, error)
 	ReportSink(ctx context.Context, r client.SinkReport) error
 }
@@ -44,13 +46,15 @@ const loadReportInterval = 5 * time.Second
 // too, so this exceeds loadReportInterval.
 const waitReportInterval = 2 * loadReportInterval
 
-// A source asks the cluster about the sink's keys and positions. It has no state.
+// A source asks the cluster about the sink's keys and positions.
 type source struct {
 	Feed
 	read   readFunc
 	keys   client.Keys
 	log    *slog.Logger
 	tables *tables.Set
+	// reloads are those that a Reconciler had under way as it last connected. Their earlier rules apply to the versions from before them.
+	reloads atomic.Pointer[map[*tables.Table]*activeReload]
 }
 
 // batches yields a feed's batches until it ends or fails, and warns while it is held up.
@@ -169,13 +173,26 @@ func (s *source) freshPosition(ctx context.Context) (position, error) {
 
 // lookUp reads what the destination may see of one key, as of o.From.
 func (s *source) lookUp(ctx context.Context, key []byte, o client.Options) (value []byte, found bool, err error) {
+	return s.lookUpUnder(ctx, s.tables.Lookup(key), key, o)
+}
+
+// rulesOf returns the table whose rules a dead letter has passed.
+func (s *source) rulesOf(l DeadLetter) *tables.Table {
+	t := s.tables.Lookup([]byte(l.Key))
+	if all := s.reloads.Load(); all != nil && (*all)[t] != nil && l.TS <= (*all)[t].At {
+		return (*all)[t].was
+	}
+	return t
+}
+
+func (s *source) lookUpUnder(ctx context.Context, t *tables.Table, key []byte, o client.Options) (value []byte, found bool, err error) {
 	o.Until, o.Snapshot, o.Keys = o.From, true, client.Keys{Start: key, End: append(bytes.Clone(key), 0)}
 	for b, err := range s.batches(ctx, o) {
 		if err != nil {
 			return nil, false, err
 		}
 		for row := range b.All() {
-			if t := s.tables.Lookup(key); t != nil {
+			if t != nil {
 				value = t.View(key, row.Value)
 				return value, value != nil, nil
 			}
@@ -206,7 +223,7 @@ func (s *source) isReplaced(ctx context.Context, l DeadLetter, at client.Timesta
 	if at <= l.TS {
 		return false, nil
 	}
-	value, found, err := s.lookUp(ctx, []byte(l.Key), client.Options{From: &at})
+	value, found, err := s.lookUpUnder(ctx, s.rulesOf(l), []byte(l.Key), client.Options{From: &at}) // New rules are no correction.
 	if _, collected := errors.AsType[*client.ResumeTooOldError](err); collected {
 		return false, nil
 	}

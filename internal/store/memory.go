@@ -18,6 +18,10 @@ const (
 	dataPerMemory = 100
 )
 
+// spareLogBytes returns the memory for the entries that absent followers have missed, beyond what every store keeps. The block
+// cache takes half of a large store's memory, and this takes half of the rest, which leaves room for garbage. See journal/zones.md.
+func spareLogBytes(memory int64) int { return int(max(memory-engine.BaseMemory, 0) / 4) }
+
 // DefaultMemory returns the memory that suits the store in a node's directory. It follows the
 // store's data rather than the machine, which may run many stores.
 func DefaultMemory(dir string) int64 {

@@ -12,3 +12,12 @@ func TestTheDefaultMemoryFollowsTheDataWithinTheMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAStoreWithMoreThanTheBaseMemoryHasSpareLogs(t *testing.T) {
+	const gib = 1 << 30
+	for memory, want := range map[int64]int{0: 0, MinMemory: 0, gib: 0, 17 * gib: 4 * gib} {
+		if got := spareLogBytes(memory); got != want {
+			t.Errorf("a memory of %d has %d", memory, got)
+		}
+	}
+}

@@ -64,7 +64,7 @@ func TestTheViewNeverGoesBackWhicheverNodeSpeaks(t *testing.T) {
 	l.absorb(ahead, &pb.Notice{ClusterId: 1, Horizon: 9, Stores: []*pb.StoreInfo{{Id: 2, Version: 5}}, Gone: &pb.GoneStores{Last: 3, Except: []uint64{2}}})
 	_, changed := l.View()
 	l.absorb(behind, &pb.Notice{ClusterId: 1, Horizon: 3, Stores: []*pb.StoreInfo{{Id: 1, Version: 4}, {Id: 2, Version: 3}}, Gone: &pb.GoneStores{Last: 3, Except: []uint64{1, 2}}})
-	if view, same := l.View(); view.Horizons.Top() != 9 || !view.Gone.Has(1) || len(view.Stores) != 1 || view.Stores[2].Version != 5 || same != changed {
+	if view, same := l.View(); view.Horizons.Top() != 9 || view.Horizons.Bottom() != 9 || !view.Gone.Has(1) || len(view.Stores) != 1 || view.Stores[2].Version != 5 || same != changed {
 		t.Errorf("the view is %+v", view)
 	}
 }

@@ -18,6 +18,11 @@ func FuzzNoNoticeSetsTheViewBack(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(seed)
+	sparing, err := proto.Marshal(&pb.Notice{ClusterId: 1, Horizon: 12, Spared: &pb.Spared{Steps: []*pb.Spared_Step{{Start: []byte("k"), Horizon: new(uint64(3))}}}})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(sparing)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var notice pb.Notice
 		if proto.Unmarshal(encoded, &notice) != nil {
@@ -26,7 +31,7 @@ func FuzzNoNoticeSetsTheViewBack(f *testing.F) {
 		l := &Link{controls: []*control{{}, {}}, view: &View{}, changed: make(chan struct{}), captures: map[*control][]*pb.CaptureInfo{}}
 		l.absorb(l.controls[0], proto.CloneOf(known))
 		l.absorb(l.controls[1], &notice)
-		if v, _ := l.View(); v.Horizons.Top() < 9 || v.Stores[1].GetVersion() < 5 && !v.Gone.Has(1) || !proto.Equal(v.FirstRange, known.FirstRange) || len(v.Captures) == 0 {
+		if v, _ := l.View(); v.Horizons.Top() < 9 || v.Horizons.Bottom() < 9 || v.Stores[1].GetVersion() < 5 && !v.Gone.Has(1) || !proto.Equal(v.FirstRange, known.FirstRange) || len(v.Captures) == 0 {
 			t.Fatalf("the view became %+v", v)
 		}
 	})

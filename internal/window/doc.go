@@ -18,6 +18,10 @@
 //   - A refused call has written nothing. Drop it or put it off, since sending it again at once only takes another call's
 //     place.
 //
+// In Go and over HTTP, where one writer can make tens of thousands of calls a second, numbers are bounded too. At most 4,096
+// calls may use the margin, and fewer after the stores have refused some. Once thousands wait and more keep coming, the
+// oldest are refused at once. See journal/a-sudden-load.md.
+//
 // A transaction is also held back while the oracle sheds load, and in Go and over HTTP while one of its ranges has no
 // leader.
 package window

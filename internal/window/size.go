@@ -10,6 +10,10 @@ const (
 	// A call may take longer than the best that has been seen by one part in slackShare of the time to its deadline, within these bounds,
 	// or twice that best. On 400 shared machines the median swings between 200 and 600 ms with no queue that a writer could shorten.
 	slackShare, leastSlack, maxSlack = 5, 500 * time.Millisecond, 1500 * time.Millisecond
+	// That slack may be used by at most maxQueued calls. A fast writer would otherwise open 100,000, which no store has room for.
+	maxQueued = 4096
+	// A round in which the cluster refuses one call in refusedShare halves that number, down to leastQueued. It then grows by regainedPerSecond.
+	refusedShare, leastQueued, regainedPerSecond = 20, 1024, 256
 	// The size is set anew after each round, which lasts for roundTime and has roundCalls, or else lasts for maxRoundTime.
 	roundTime, roundCalls, maxRoundTime = 100 * time.Millisecond, 8, time.Second
 	// keptCalls of a round are enough for its medians.
@@ -30,11 +34,12 @@ type size struct {
 	places int
 	best   time.Duration // The least median of a round, or zero before the first.
 	slack  time.Duration // The last round's median.
+	cut    float64       // What the cluster's refusals have taken off maxQueued.
 
 	roundBegan time.Time
 	calls      []call // A sample of the round's.
 	ended      int
-	stuck      int // Calls that lapsed and then failed.
+	refused    int
 	// slow is the round with the most calls open, of the latest that were slow and took about as long. It is zero if the last was not slow.
 	slow struct {
 		among float64
@@ -44,9 +49,9 @@ type size struct {
 
 // A call is one that has ended.
 type call struct {
-	among          int
-	took, allowed  time.Duration
-	failed, lapsed bool
+	among                   int
+	took, allowed           time.Duration
+	failed, refused, lapsed bool
 }
 
 func (c call) slack() time.Duration {
@@ -65,7 +70,8 @@ func (s *size) room(c call) float64 {
 	if c.allowed > 0 {
 		target = max(min(target, c.allowed/2), 2*s.best)
 	}
-	room := min(float64(target)/float64(max(c.took, 1)), maxGrowth)
+	took := float64(max(c.took, 1))
+	room := min(float64(target)/took, float64(2*s.best)/took+(maxQueued-s.cut)/float64(c.among), maxGrowth)
 	if c.failed {
 		return min(room, 0.5)
 	}
@@ -76,20 +82,25 @@ func (s *size) observe(c call, now time.Time) {
 	if s.roundBegan.IsZero() {
 		s.roundBegan = now
 	}
-	if c.failed && c.lapsed {
-		s.stuck++
-	} else if s.ended++; len(s.calls) < keptCalls {
+	if stuck := c.failed && c.lapsed; !stuck {
+		s.sample(c)
+	}
+	if lasted := now.Sub(s.roundBegan); lasted >= maxRoundTime || lasted >= roundTime && s.ended >= roundCalls || s.ended >= s.places {
+		s.endRound(lasted)
+		s.roundBegan, s.calls, s.ended, s.refused = now, s.calls[:0], 0, 0
+	}
+}
+
+func (s *size) sample(c call) {
+	s.refused += count(c.refused)
+	if s.ended++; len(s.calls) < keptCalls {
 		s.calls = append(s.calls, c)
 	} else if s.ended%4 == 0 {
 		s.calls[s.ended/4%keptCalls] = c
 	}
-	if lasted := now.Sub(s.roundBegan); lasted >= maxRoundTime || lasted >= roundTime && s.ended >= roundCalls || s.ended >= s.places {
-		s.endRound()
-		s.roundBegan, s.calls, s.ended, s.stuck = now, s.calls[:0], 0, 0
-	}
 }
 
-func (s *size) endRound() {
+func (s *size) endRound(lasted time.Duration) {
 	if len(s.calls) == 0 { // Calls that were stuck count only if no others have ended.
 		s.places = max(s.places/2, leastPlaces)
 		return
@@ -100,6 +111,9 @@ func (s *size) endRound() {
 		s.best = max(took, 1)
 	}
 	s.slack = time.Duration(s.median(func(c call) float64 { return float64(c.slack()) }))
+	if s.cut = max(s.cut-regainedPerSecond*lasted.Seconds(), 0); s.refused >= max(s.ended/refusedShare, roundCalls) {
+		s.cut = maxQueued - max((maxQueued-s.cut)/2, leastQueued)
+	}
 	const slow, relief = 0.8, 3
 	room, among := s.median(s.room), s.median(func(c call) float64 { return float64(c.among) })
 	switch alike := max(took, s.slow.took)-min(took, s.slow.took) < s.slow.took/4; {

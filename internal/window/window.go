@@ -5,8 +5,9 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"sync"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/steps"
 )
 
 // ErrOverloaded refuses a call that has waited for too long.
@@ -19,41 +20,60 @@ const (
 	outrunPeriods = 4
 	// A call then waits for one part in patienceShare of the time to its deadline, and at most for maxPatience.
 	patienceShare, maxPatience = 4, 10 * time.Second
+	// Each waiter keeps a goroutine, so a flood cannot be left to wait for that long. It is one once the window has been outrun for floodPeriods,
+	// though one part in floodTurnover of its calls ended in each, and floodLine wait. No more may then wait than are served in a period.
+	floodPeriods, floodTurnover, floodLine = 2, 8, 8192
 )
 
 // A Window has a place for each call that may be open. It is safe for concurrent use.
 type Window struct {
-	mu    sync.Mutex
+	steps steps.Queue // Only those use the other fields.
 	size  size
-	open  list.List    // Of places, the oldest first.
-	lines [2]list.List // Of waiters, the oldest first. Calls that have already done some work have the first.
+	open  list.List    // Of tickets, the oldest first.
+	lines [2]list.List // Of tickets, the oldest first. Calls that have already done some work have the first.
+	// Each ticket in a line is in both.
+	patienceEnds, hopeEnds limits
 
 	ticker *time.Timer // It is nil unless calls wait.
 	ticks  int
 	period counts
-	// outrunFor counts periods in a row. The other two count down the periods for which they still hold.
-	outrunFor, impatient, newestFirst int
-	// No waiter's patience ends before firstImpatient, and none is hopeless before firstHopeless.
-	firstImpatient, firstHopeless time.Time
+	// The first two count periods in a row. The other two count down the periods for which they still hold.
+	outrunFor, floodedFor, impatient, newestFirst int
+	// maxLine is zero, unless there is a flood.
+	maxLine int
 }
 
 type counts struct{ came, letIn, ended, refused int }
 
 // A Place is one call's. Only that call may use it.
 type Place struct {
-	window   *Window
-	began    time.Time
-	allowed  time.Duration // Until its deadline, or zero.
-	patience time.Duration // That of WithPatience, or zero.
-	among    int           // The calls that were open when it began, itself included.
-	element  *list.Element // It is nil once the place no longer counts.
+	window *Window
+	ticket *ticket // It is nil once the place has been left.
 }
 
-type waiter struct {
-	place               *Place
-	deadline            time.Time
-	impatient, hopeless time.Time
-	answer              chan bool
+// A ticket stands for a call from when it asks for a place until it leaves that.
+type ticket struct {
+	deadline time.Time
+	patience time.Duration // That of WithPatience, or zero.
+	answered chan struct{}
+	refusal  error
+
+	in      *list.List // A line, the open calls, or nil.
+	element *list.Element
+	// These are for its time in a line. A patient call waits in one of any length.
+	impatient, hopeless limit
+	patient             bool
+	// These are set when it is let in.
+	began   time.Time
+	allowed time.Duration // Until its deadline, or zero.
+	among   int           // The calls that were open then, itself included.
+}
+
+func (t *ticket) join(l *list.List) { t.in, t.element = l, l.PushBack(t) }
+
+func (t *ticket) quit() {
+	t.in.Remove(t.element)
+	t.in, t.element = nil, nil
 }
 
 // New returns a window of the first size.
@@ -91,58 +111,25 @@ func (p *Place) take(ctx context.Context, line *list.List) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	w, now := p.window, time.Now()
-	deadline, _ := ctx.Deadline()
-	p.patience, _ = ctx.Value(patienceKey{}).(time.Duration)
-	w.mu.Lock()
-	w.period.came++
-	if w.lapse(now); w.open.Len() < w.size.places && w.waiting() == 0 {
-		defer w.mu.Unlock()
-		w.admit(p, deadline, now)
-		return nil
-	}
-	wait := newWaiter(ctx, p, now)
-	inLine := line.PushBack(wait)
-	w.noteTimes(wait)
-	if w.ticker == nil {
-		w.ticks, w.period, w.ticker = 0, counts{}, time.AfterFunc(tick, w.tick)
-	}
-	w.letIn(now)
-	w.mu.Unlock()
+	w, t := p.window, &ticket{answered: make(chan struct{})}
+	t.deadline, _ = ctx.Deadline()
+	t.patience, _ = ctx.Value(patienceKey{}).(time.Duration)
+	w.steps.Do(func() { w.come(t, line, time.Now()) })
 	select {
-	case admitted := <-wait.answer:
-		return refusalUnless(admitted)
+	case <-t.answered:
 	case <-ctx.Done():
+		err := ctx.Err()
+		w.steps.Do(func() {
+			if t.in == line {
+				w.refuse(t, err)
+			}
+		})
+		<-t.answered
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(wait.answer) > 0 {
-		return refusalUnless(<-wait.answer)
+	if t.refusal == nil {
+		p.ticket = t
 	}
-	line.Remove(inLine)
-	w.period.refused++
-	return ctx.Err()
-}
-
-func refusalUnless(admitted bool) error {
-	if admitted {
-		return nil
-	}
-	return ErrOverloaded
-}
-
-var never = time.Unix(1<<40, 0)
-
-func newWaiter(ctx context.Context, p *Place, now time.Time) *waiter {
-	wait := &waiter{place: p, hopeless: never, answer: make(chan bool, 1)}
-	patience := cmp.Or(p.patience, maxPatience)
-	if wait.deadline, _ = ctx.Deadline(); !wait.deadline.IsZero() {
-		left := wait.deadline.Sub(now)
-		// A call that began any later would mostly end with an unknown outcome.
-		patience, wait.hopeless = min(patience, left/patienceShare), wait.deadline.Add(-min(left/3, maxPatience))
-	}
-	wait.impatient = now.Add(patience)
-	return wait
+	return t.refusal
 }
 
 // An Ending is what a call's end says about the load.
@@ -154,58 +141,101 @@ const (
 	Unmeasured Ending = iota
 	// Succeeded has the time that the call took count.
 	Succeeded
-	// Overloaded is for a call that the cluster has refused for its load, or that has run out of time.
-	Overloaded
+	// Refused is for a call that the cluster has refused for its load.
+	Refused
+	// TimedOut is for one that has run out of time.
+	TimedOut
 )
 
 // Leave gives the place to another call. It does nothing if the place has been left.
 func (p *Place) Leave(how Ending) {
-	if p.began.IsZero() {
+	w, t := p.window, p.ticket
+	if t == nil {
 		return
 	}
-	w, now := p.window, time.Now()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	lapsed := p.element == nil
+	p.ticket = nil
+	w.steps.Do(func() { w.leave(t, how, time.Now()) })
+}
+
+// Places returns how many calls may be open just now.
+func (w *Window) Places() (places int) {
+	w.steps.Await(func() { places = w.size.places })
+	return places
+}
+
+// The methods below are for steps.
+
+func (w *Window) waiting() int { return w.lines[0].Len() + w.lines[1].Len() }
+
+var never = time.Unix(1<<40, 0)
+
+func (w *Window) come(t *ticket, line *list.List, now time.Time) {
+	w.period.came++
+	if w.lapse(now); w.open.Len() < w.size.places && w.waiting() == 0 {
+		w.admit(t, now)
+		return
+	}
+	patience, hopeless := cmp.Or(t.patience, maxPatience), never
+	if !t.deadline.IsZero() {
+		left := t.deadline.Sub(now)
+		// A call that began any later would mostly end with an unknown outcome.
+		patience, hopeless = min(patience, left/patienceShare), t.deadline.Add(-min(left/3, maxPatience))
+	}
+	t.impatient, t.hopeless, t.patient = limit{at: now.Add(patience), ticket: t}, limit{at: hopeless, ticket: t}, patience >= maxPatience
+	t.join(line)
+	w.patienceEnds.add(&t.impatient)
+	w.hopeEnds.add(&t.hopeless)
+	if w.ticker == nil {
+		w.ticks, w.period, w.ticker = 0, counts{}, time.AfterFunc(tick, func() { w.steps.Do(w.tick) })
+	}
+	w.letIn(now)
+}
+
+func (w *Window) admit(t *ticket, now time.Time) {
+	w.period.letIn++
+	t.join(&w.open)
+	if t.began, t.among = now, w.open.Len(); !t.deadline.IsZero() {
+		t.allowed = t.deadline.Sub(now)
+	}
+	if t.patience > 0 {
+		t.allowed = min(cmp.Or(t.allowed, slackShare*t.patience), slackShare*t.patience)
+	}
+	w.steps.CloseSoon(t.answered)
+}
+
+func (w *Window) refuse(t *ticket, why error) {
+	w.period.refused++
+	w.takeFromLine(t)
+	t.refusal = why
+	w.steps.CloseSoon(t.answered)
+}
+
+func (w *Window) takeFromLine(t *ticket) {
+	t.quit()
+	w.patienceEnds.remove(&t.impatient)
+	w.hopeEnds.remove(&t.hopeless)
+}
+
+func (w *Window) leave(t *ticket, how Ending, now time.Time) {
+	lapsed := t.in == nil
 	if !lapsed {
-		w.open.Remove(p.element)
+		t.quit()
 	}
 	if how == Succeeded {
 		w.period.ended++
 	}
 	if how != Unmeasured {
-		w.size.observe(call{among: p.among, took: now.Sub(p.began), allowed: p.allowed, failed: how == Overloaded, lapsed: lapsed}, now)
+		// While nobody waits, the window is not what sets the load, and a refusal says more about one store.
+		refused := how == Refused && w.waiting() > 0
+		w.size.observe(call{among: t.among, took: now.Sub(t.began), allowed: t.allowed, failed: how != Succeeded, refused: refused, lapsed: lapsed}, now)
 	}
-	p.element, p.began = nil, time.Time{}
 	w.letIn(now)
-}
-
-// Places returns how many calls may be open just now.
-func (w *Window) Places() int {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.size.places
-}
-
-// The methods below need the lock.
-
-func (w *Window) waiting() int { return w.lines[0].Len() + w.lines[1].Len() }
-
-func (w *Window) admit(p *Place, deadline, now time.Time) {
-	w.period.letIn++
-	p.element = w.open.PushBack(p)
-	if p.began, p.among, p.allowed = now, w.open.Len(), 0; !deadline.IsZero() {
-		p.allowed = deadline.Sub(now)
-	}
-	if p.patience > 0 {
-		p.allowed = min(cmp.Or(p.allowed, slackShare*p.patience), slackShare*p.patience)
-	}
 }
 
 // lapse stops counting the calls that take far longer than the rest. They wait for a dead range or in their callers' code, and must hold up no others.
 func (w *Window) lapse(now time.Time) {
-	for e := w.open.Front(); e != nil && now.Sub(e.Value.(*Place).began) > w.size.lapse(); e = w.open.Front() {
-		w.open.Remove(e).(*Place).element = nil
+	for e := w.open.Front(); e != nil && now.Sub(e.Value.(*ticket).began) > w.size.lapse(); e = w.open.Front() {
+		e.Value.(*ticket).quit()
 	}
 }
 
@@ -216,37 +246,29 @@ func (w *Window) letIn(now time.Time) {
 			if w.newestFirst > 0 {
 				next = line.Back()
 			}
-			wait := line.Remove(next).(*waiter)
-			w.admit(wait.place, wait.deadline, now)
-			wait.answer <- true
+			t := next.Value.(*ticket)
+			w.takeFromLine(t)
+			w.admit(t, now)
 		}
 	}
 }
 
-func (w *Window) noteTimes(wait *waiter) {
-	if wait.impatient.Before(w.firstImpatient) {
-		w.firstImpatient = wait.impatient
-	}
-	if wait.hopeless.Before(w.firstHopeless) {
-		w.firstHopeless = wait.hopeless
-	}
-}
-
 func (w *Window) tick() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	now := time.Now()
 	if w.ticks++; w.ticks%periodTicks == 0 {
 		w.endPeriod()
 	}
-	if now.After(w.firstHopeless) || w.impatient > 0 && now.After(w.firstImpatient) {
-		w.refuseOverdue(now)
+	if w.refuseOverdue(&w.hopeEnds, now); w.impatient > 0 {
+		w.refuseOverdue(&w.patienceEnds, now)
+	}
+	for w.maxLine > 0 && w.waiting() > w.maxLine && !w.patienceEnds[0].ticket.patient {
+		w.refuse(w.patienceEnds[0].ticket, ErrOverloaded)
 	}
 	w.lapse(now)
 	if w.letIn(now); w.waiting() > 0 {
 		w.ticker.Reset(tick)
 	} else {
-		w.ticker, w.outrunFor, w.impatient, w.newestFirst = nil, 0, 0, 0
+		w.ticker, w.outrunFor, w.floodedFor, w.impatient, w.newestFirst, w.maxLine = nil, 0, 0, 0, 0, 0
 	}
 }
 
@@ -259,27 +281,26 @@ func (w *Window) endPeriod() {
 	if w.outrunFor++; p.ended == 0 || p.came <= served+served/margin {
 		w.outrunFor = 0
 	}
-	if w.outrunFor >= outrunPeriods || w.impatient > 0 && w.outrunFor > 0 {
+	if w.floodedFor++; w.outrunFor == 0 || p.ended < w.size.places/floodTurnover {
+		w.floodedFor = 0
+	}
+	flood := w.floodedFor >= floodPeriods && w.waiting() >= floodLine
+	if flood || w.outrunFor >= outrunPeriods || w.impatient > 0 && w.outrunFor > 0 {
 		w.impatient = outrunPeriods
+	}
+	if flood || w.maxLine > 0 && w.impatient > 0 {
+		w.maxLine = max(served, firstPlaces)
+	} else {
+		w.maxLine = 0
 	}
 	if p.refused > p.letIn/margin {
 		w.newestFirst = outrunPeriods
 	}
 }
 
-func (w *Window) refuseOverdue(now time.Time) {
-	w.firstImpatient, w.firstHopeless = never, never
-	for i := range w.lines {
-		for e := w.lines[i].Front(); e != nil; {
-			this, wait := e, e.Value.(*waiter)
-			if e = e.Next(); now.After(wait.hopeless) || w.impatient > 0 && now.After(wait.impatient) {
-				w.lines[i].Remove(this)
-				w.period.refused++
-				wait.answer <- false
-			} else {
-				w.noteTimes(wait)
-			}
-		}
+func (w *Window) refuseOverdue(l *limits, now time.Time) {
+	for t := l.overdue(now); t != nil; t = l.overdue(now) {
+		w.refuse(t, ErrOverloaded)
 	}
 }
 

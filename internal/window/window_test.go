@@ -21,15 +21,19 @@ type bottleneck struct {
 	freeAt time.Time
 }
 
-func (b *bottleneck) serve(ctx context.Context) bool {
+// book returns how soon one more call will have been served.
+func (b *bottleneck) book() time.Duration {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	if now := time.Now(); b.freeAt.Before(now) {
 		b.freeAt = now
 	}
 	b.freeAt = b.freeAt.Add(time.Second / time.Duration(b.perSecond))
-	wait := time.Until(b.freeAt)
-	b.mu.Unlock()
-	return sleep.For(ctx, wait+time.Duration(b.trip.Load()))
+	return time.Until(b.freeAt)
+}
+
+func (b *bottleneck) serve(ctx context.Context) bool {
+	return sleep.For(ctx, b.book()+time.Duration(b.trip.Load()))
 }
 
 // A load is some writers' calls, counted by how they end.
@@ -62,7 +66,7 @@ func (l *load) call(i int) {
 		l.refused.Add(1)
 	case err != nil || !l.serve(ctx, i):
 		l.timedOut.Add(1)
-		p.Leave(Overloaded)
+		p.Leave(TimedOut)
 	default:
 		if l.ok.Add(1); time.Since(began) > 400*time.Millisecond {
 			l.slow.Add(1)
@@ -81,6 +85,11 @@ func (l *load) offer(perSecond int, length time.Duration) int {
 		time.Sleep(time.Second / time.Duration(perSecond))
 	}
 	return int(float64(l.ok.Load()) / length.Seconds())
+}
+
+func waitingIn(w *Window) (waiting int) {
+	w.steps.Await(func() { waiting = w.waiting() })
+	return waiting
 }
 
 func TestAnOverloadLeavesThePeakInTimeAndEndsWithItsCause(t *testing.T) {
@@ -213,12 +222,26 @@ func TestSwingsOfTheLatencyThatNoQueueCausesHoldNoCallBack(t *testing.T) {
 		for range 32 {
 			l.offer(3000, time.Second)
 			for _, w := range l.windows {
-				w.mu.Lock()
-				if waiting := w.waiting(); waiting > 750 || l.refused.Load() > 0 {
+				if waiting := waitingIn(w); waiting > 750 || l.refused.Load() > 0 {
 					t.Errorf("after %s, %d calls wait and %d were refused", time.Since(began), waiting, l.refused.Load())
 				}
-				w.mu.Unlock()
 			}
+		}
+	})
+}
+
+func TestACallEndsWithoutWaitingForOthers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, resume := New(), make(chan struct{})
+		p, _ := w.Enter(t.Context())
+		go w.steps.Do(func() { <-resume })
+		synctest.Wait()
+		p.Leave(Succeeded) // The bubble fails if this waits.
+		close(resume)
+		open := -1
+		if w.steps.Await(func() { open = w.open.Len() }); open != 0 {
+			t.Errorf("%d calls are still open", open)
 		}
 	})
 }

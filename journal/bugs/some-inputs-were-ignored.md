@@ -6,9 +6,9 @@
 |---|---|
 | The other fields of a `/v1/txn` whose `id` is known | If they differ from the first request's, the answer is 422 |
 | A webhook's `--dead-letter` | It gets a warning. A refusal would stop command lines that `d2c6d7c4` documents, and the sink skips nothing either way |
-| An id in `accept_loss` that names no loss | It is still ignored |
+| An id in `accept_loss` that names no loss | It gets a warning, which the three clients log as a feed begins |
 
-**Why the last stays open.** The manual of `d2c6d7c4` says that such an id can stay on a command line, so a 400 would stop those readers and sinks at the upgrade. It hides nothing: a request that overlaps a loss without its true id gets 409, with that id.
-To name it in the reply would take a new field in both protocols, and a warning in three clients.
+**Why the last is not refused.** The manual of `d2c6d7c4` says that such an id can stay on a command line, so a 400 would stop those readers and sinks at the upgrade. It hides nothing: a request that overlaps a loss without its true id gets 409, with that id.
+An audit has the warning only as a header, which the clients do not show.
 
-**Test.** `TestAnIDThatNamesNoLossIsNotDroppedInSilence` is marked as expected to fail.
+**Test.** `TestAnIDThatNamesNoLossIsNotDroppedInSilence`.

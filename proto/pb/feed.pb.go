@@ -494,7 +494,9 @@ type FeedBatch struct {
 	// for which it then vouches too.
 	History string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
 	// In a batch of its own: some changes up to the request's after_key, which would have come here.
-	Skipped       *FeedSum `protobuf:"bytes,23,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped *FeedSum `protobuf:"bytes,23,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// With from: a part of the request has no effect. A client logs this.
+	Warning       string `protobuf:"bytes,29,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,13 @@ func (x *FeedBatch) GetSkipped() *FeedSum {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *FeedBatch) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 // FeedProgress says how far a snapshot has come.
@@ -2011,7 +2020,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05_fromB\b\n" +
 	"\x06_untilB\f\n" +
 	"\n" +
-	"_deletions\"\xe1\x03\n" +
+	"_deletions\"\xfb\x03\n" +
 	"\tFeedBatch\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x126\n" +
@@ -2028,7 +2037,8 @@ const file_feed_proto_rawDesc = "" +
 	"\vlost_ranges\x18\x15 \x01(\bR\n" +
 	"lostRanges\x12\x18\n" +
 	"\ahistory\x18\x14 \x01(\tR\ahistory\x12/\n" +
-	"\askipped\x18\x17 \x01(\v2\x15.rangefeed.v1.FeedSumR\askippedB\a\n" +
+	"\askipped\x18\x17 \x01(\v2\x15.rangefeed.v1.FeedSumR\askipped\x12\x18\n" +
+	"\awarning\x18\x1d \x01(\tR\awarningB\a\n" +
 	"\x05_from\"\xa5\x01\n" +
 	"\fFeedProgress\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x1f\n" +

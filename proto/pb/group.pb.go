@@ -99,7 +99,10 @@ type GroupReport struct {
 	// The name's count of deletions. A first report makes no group without it, once the name has been deleted, since it may be late.
 	Deletions *uint64 `protobuf:"varint,10,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	// Only in a crew: the worker wants all slots. Of several such, the one that joined first gets them.
-	WantsAll      bool `protobuf:"varint,11,opt,name=wants_all,json=wantsAll,proto3" json:"wants_all,omitempty"`
+	WantsAll bool `protobuf:"varint,11,opt,name=wants_all,json=wantsAll,proto3" json:"wants_all,omitempty"`
+	// Over HTTP a program chooses the worker's id, and two may choose the same. So the capture node draws this for each such
+	// report, and only its own copies of that report have the same. The worker's later reports are known by their epoch.
+	Ticket        uint64 `protobuf:"fixed64,12,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +212,13 @@ func (x *GroupReport) GetWantsAll() bool {
 		return x.WantsAll
 	}
 	return false
+}
+
+func (x *GroupReport) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 // A GroupAssignment answers a report.
@@ -700,8 +710,12 @@ type GroupRecord_Worker struct {
 	// A timestamp, which is put forward by any long silence of the whole group.
 	Heard uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
 	// A bit for each slot that it owns.
-	Slots         uint64 `protobuf:"fixed64,4,opt,name=slots,proto3" json:"slots,omitempty"`
-	WantsAll      bool   `protobuf:"varint,5,opt,name=wants_all,json=wantsAll,proto3" json:"wants_all,omitempty"`
+	Slots    uint64 `protobuf:"fixed64,4,opt,name=slots,proto3" json:"slots,omitempty"`
+	WantsAll bool   `protobuf:"varint,5,opt,name=wants_all,json=wantsAll,proto3" json:"wants_all,omitempty"`
+	// That of the report with which it joined.
+	Ticket uint64 `protobuf:"fixed64,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The epoch of the report that got it its present one. It repeats that report if the answer is lost.
+	LastEpoch     uint64 `protobuf:"varint,7,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +785,20 @@ func (x *GroupRecord_Worker) GetWantsAll() bool {
 	return false
 }
 
+func (x *GroupRecord_Worker) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *GroupRecord_Worker) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
 var File_group_proto protoreflect.FileDescriptor
 
 const file_group_proto_rawDesc = "" +
@@ -778,7 +806,7 @@ const file_group_proto_rawDesc = "" +
 	"\vgroup.proto\x12\frangefeed.v1\x1a\x0ehorizons.proto\"=\n" +
 	"\aKeyPart\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\rR\x05parts\x12\x1c\n" +
-	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xc5\x02\n" +
+	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xdd\x02\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\x12\x14\n" +
@@ -791,7 +819,8 @@ const file_group_proto_rawDesc = "" +
 	"\tcrew_size\x18\t \x01(\rR\bcrewSize\x12!\n" +
 	"\tdeletions\x18\n" +
 	" \x01(\x04H\x00R\tdeletions\x88\x01\x01\x12\x1b\n" +
-	"\twants_all\x18\v \x01(\bR\bwantsAllB\f\n" +
+	"\twants_all\x18\v \x01(\bR\bwantsAll\x12\x16\n" +
+	"\x06ticket\x18\f \x01(\x06R\x06ticketB\f\n" +
 	"\n" +
 	"_deletions\"\x9c\x01\n" +
 	"\x0fGroupAssignment\x12\x14\n" +
@@ -821,18 +850,21 @@ const file_group_proto_rawDesc = "" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x17\n" +
 	"\atoo_old\x18\x03 \x01(\x04R\x06tooOld\x12\x1c\n" +
 	"\tdeletions\x18\x04 \x01(\x04R\tdeletions\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\bR\adeleted\"\x82\x02\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\"\xba\x02\n" +
 	"\vGroupRecord\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .rangefeed.v1.GroupRecord.WorkerR\aworkers\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x04R\x04done\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\x04R\x05heard\x1aw\n" +
+	"\x05heard\x18\x04 \x01(\x04R\x05heard\x1a\xae\x01\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x14\n" +
 	"\x05slots\x18\x04 \x01(\x06R\x05slots\x12\x1b\n" +
-	"\twants_all\x18\x05 \x01(\bR\bwantsAll\"K\n" +
+	"\twants_all\x18\x05 \x01(\bR\bwantsAll\x12\x16\n" +
+	"\x06ticket\x18\x06 \x01(\x06R\x06ticket\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\a \x01(\x04R\tlastEpoch\"K\n" +
 	"\x04Crew\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x05group\x18\x02 \x01(\v2\x19.rangefeed.v1.GroupRecordR\x05groupB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"

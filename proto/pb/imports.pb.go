@@ -28,7 +28,7 @@ type ImportsRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// They are in the order of their bounds.
 	Files []*ImportedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
-	// If present, imports that began above this may be missing, since a disaster has lost their record.
+	// If present, imports that began above this may be missing, since a disaster has lost their record, or an earlier release may have made them.
 	UnknownAfter *uint64 `protobuf:"varint,2,opt,name=unknown_after,json=unknownAfter,proto3,oneof" json:"unknown_after,omitempty"`
 	// The record has been kept since the cluster and its ancestors were founded. Without this, any import may be missing.
 	// Control sets it as it gives the record out, and stores it only on an operator's word. It needs cluster version 4.

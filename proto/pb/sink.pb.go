@@ -1336,7 +1336,9 @@ type SinkRecord struct {
 	Revision   uint64          `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	Defined    uint64          `protobuf:"varint,7,opt,name=defined,proto3" json:"defined,omitempty"`
 	// Oldest first.
-	Reloads       []*SinkReload `protobuf:"bytes,20,rep,name=reloads,proto3" json:"reloads,omitempty"`
+	Reloads []*SinkReload `protobuf:"bytes,20,rep,name=reloads,proto3" json:"reloads,omitempty"`
+	// Those that were ordered up to here are for an earlier destination of this name, and are kept only for its backups.
+	OrdersFrom    uint64 `protobuf:"varint,21,opt,name=orders_from,json=ordersFrom,proto3" json:"orders_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1429,13 @@ func (x *SinkRecord) GetReloads() []*SinkReload {
 	return nil
 }
 
+func (x *SinkRecord) GetOrdersFrom() uint64 {
+	if x != nil {
+		return x.OrdersFrom
+	}
+	return 0
+}
+
 // A SinkReload is an admin's order to reload or to retire one table.
 type SinkReload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1440,7 +1449,11 @@ type SinkReload struct {
 	// The timestamp after which a ledger has the order's effects. A restored one must use the same.
 	At uint64 `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
 	// The partitions that have carried it out.
-	FinishedBy    []uint32 `protobuf:"varint,7,rep,packed,name=finished_by,json=finishedBy,proto3" json:"finished_by,omitempty"`
+	FinishedBy []uint32 `protobuf:"varint,7,rep,packed,name=finished_by,json=finishedBy,proto3" json:"finished_by,omitempty"`
+	// The ordered of the table's last earlier order that had an at, if control has forgotten that one.
+	Follows uint64 `protobuf:"varint,8,opt,name=follows,proto3" json:"follows,omitempty"`
+	// With at, that of the secret by which the rules hash, if they do.
+	Fingerprint   string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1524,6 +1537,20 @@ func (x *SinkReload) GetFinishedBy() []uint32 {
 	return nil
 }
 
+func (x *SinkReload) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *SinkReload) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
 // A SinkDefinition is for people to read. It has no password or key.
 type SinkDefinition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1594,7 +1621,11 @@ type AttendSinkRequest struct {
 	// Kept if the run is the latest owner's.
 	Definition *SinkDefinition `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
 	// Likewise their at, unless they have one, and their finished_by.
-	Reloads       []*SinkReload `protobuf:"bytes,20,rep,name=reloads,proto3" json:"reloads,omitempty"`
+	Reloads []*SinkReload `protobuf:"bytes,20,rep,name=reloads,proto3" json:"reloads,omitempty"`
+	// From a run that has failed to take the destination over: earlier runs are to commit nothing for so long, up to a minute.
+	WantsWayMs uint32 `protobuf:"varint,3,opt,name=wants_way_ms,json=wantsWayMs,proto3" json:"wants_way_ms,omitempty"`
+	// With definition, when the destination began. As in SinkRecord.
+	OrdersFrom    uint64 `protobuf:"varint,4,opt,name=orders_from,json=ordersFrom,proto3" json:"orders_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,10 +1681,26 @@ func (x *AttendSinkRequest) GetReloads() []*SinkReload {
 	return nil
 }
 
+func (x *AttendSinkRequest) GetWantsWayMs() uint32 {
+	if x != nil {
+		return x.WantsWayMs
+	}
+	return 0
+}
+
+func (x *AttendSinkRequest) GetOrdersFrom() uint64 {
+	if x != nil {
+		return x.OrdersFrom
+	}
+	return 0
+}
+
 type AttendSinkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SinkRecord.
-	Paused        uint64        `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
+	Paused uint64 `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
+	// For how much longer a later run wants this one to commit nothing.
+	GiveWayMs     uint32        `protobuf:"varint,2,opt,name=give_way_ms,json=giveWayMs,proto3" json:"give_way_ms,omitempty"`
 	Reloads       []*SinkReload `protobuf:"bytes,20,rep,name=reloads,proto3" json:"reloads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1692,6 +1739,13 @@ func (*AttendSinkResponse) Descriptor() ([]byte, []int) {
 func (x *AttendSinkResponse) GetPaused() uint64 {
 	if x != nil {
 		return x.Paused
+	}
+	return 0
+}
+
+func (x *AttendSinkResponse) GetGiveWayMs() uint32 {
+	if x != nil {
+		return x.GiveWayMs
 	}
 	return 0
 }
@@ -2495,7 +2549,7 @@ const file_sink_proto_rawDesc = "" +
 	"\x14SinkReceiptsResponse\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x126\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x1e.rangefeed.v1.SinkReceiptBlockR\x06blocks\x121\n" +
-	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\"\xaa\x02\n" +
+	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\"\xcb\x02\n" +
 	"\n" +
 	"SinkRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2507,7 +2561,9 @@ const file_sink_proto_rawDesc = "" +
 	"definition\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x18\n" +
 	"\adefined\x18\a \x01(\x04R\adefined\x122\n" +
-	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\"\xc2\x01\n" +
+	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\x12\x1f\n" +
+	"\vorders_from\x18\x15 \x01(\x04R\n" +
+	"ordersFrom\"\xfe\x01\n" +
 	"\n" +
 	"SinkReload\x12\x18\n" +
 	"\aordered\x18\x01 \x01(\x04R\aordered\x12\x14\n" +
@@ -2517,7 +2573,9 @@ const file_sink_proto_rawDesc = "" +
 	"\x06retire\x18\x05 \x01(\bR\x06retire\x12\x0e\n" +
 	"\x02at\x18\x06 \x01(\x04R\x02at\x12\x1f\n" +
 	"\vfinished_by\x18\a \x03(\rR\n" +
-	"finishedByB\b\n" +
+	"finishedBy\x12\x18\n" +
+	"\afollows\x18\b \x01(\x04R\afollows\x12 \n" +
+	"\vfingerprint\x18\t \x01(\tR\vfingerprintB\b\n" +
 	"\x06_rules\"\xaa\x02\n" +
 	"\x0eSinkDefinition\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\tR\bsettings\x12@\n" +
@@ -2528,15 +2586,20 @@ const file_sink_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf1\x01\n" +
 	"\x11AttendSinkRequest\x12'\n" +
 	"\x03run\x18\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x03run\x12<\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1c.rangefeed.v1.SinkDefinitionR\n" +
 	"definition\x122\n" +
-	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\"`\n" +
+	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\x12 \n" +
+	"\fwants_way_ms\x18\x03 \x01(\rR\n" +
+	"wantsWayMs\x12\x1f\n" +
+	"\vorders_from\x18\x04 \x01(\x04R\n" +
+	"ordersFrom\"\x80\x01\n" +
 	"\x12AttendSinkResponse\x12\x16\n" +
-	"\x06paused\x18\x01 \x01(\x04R\x06paused\x122\n" +
+	"\x06paused\x18\x01 \x01(\x04R\x06paused\x12\x1e\n" +
+	"\vgive_way_ms\x18\x02 \x01(\rR\tgiveWayMs\x122\n" +
 	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\"\xff\x01\n" +
 	"\x12ManageSinksRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12<\n" +

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
 
 // MaxSinkOrderBytes bounds the orders of one sink, with all its partitions.
 const MaxSinkOrderBytes = 256 << 10
+
+// MaxSinkWay bounds AttendSinkRequest.WantsWayMs.
+const MaxSinkWay = time.Minute
 
 // Bytes is what the order counts towards MaxSinkOrderBytes, whatever its number.
 func (o *SinkOrder) Bytes() int {
@@ -74,6 +78,11 @@ func (c *CarriedSinkRecords) IsLast() bool {
 
 // maxSinkReloadBytes bounds one order to reload.
 const maxSinkReloadBytes = 16 << 10
+
+// Covers reports whether o makes an earlier order of its table needless, unless that has been billed.
+func (o *SinkReload) Covers(earlier *SinkReload) bool {
+	return o.Retire || len(o.Prefix) == 0 && (o.Rules != nil || earlier.Rules == nil)
+}
 
 func (o *SinkReload) check() error {
 	switch {

@@ -125,6 +125,9 @@ const (
 	// Of each key that was only locked, the first such commit above from and the horizon, and
 	// at or below until, as a put of no value. It needs cluster version 3.
 	HistoryRequest_KIND_IDS HistoryRequest_Kind = 7
+	// KIND_CHANGES, with the value that each has replaced in place of its own, or as a
+	// delete if it has replaced none. It needs cluster version 4.
+	HistoryRequest_KIND_PREVIOUS HistoryRequest_Kind = 8
 )
 
 // Enum value maps for HistoryRequest_Kind.
@@ -138,6 +141,7 @@ var (
 		5: "KIND_KEPT_CHANGES",
 		6: "KIND_UNCHANGED_ROWS",
 		7: "KIND_IDS",
+		8: "KIND_PREVIOUS",
 	}
 	HistoryRequest_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -148,6 +152,7 @@ var (
 		"KIND_KEPT_CHANGES":   5,
 		"KIND_UNCHANGED_ROWS": 6,
 		"KIND_IDS":            7,
+		"KIND_PREVIOUS":       8,
 	}
 )
 
@@ -1395,7 +1400,7 @@ const file_stream_proto_rawDesc = "" +
 	"\vHistoryPart\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"\xf7\x03\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\x8a\x04\n" +
 	"\x0eHistoryRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.rangefeed.v1.HistoryRequest.KindR\x04kind\x12/\n" +
@@ -1407,7 +1412,7 @@ const file_stream_proto_rawDesc = "" +
 	"partitions\x18\a \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
 	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\x12%\n" +
-	"\x0ewithhold_above\x18F \x01(\rR\rwithholdAbove\"\x9c\x01\n" +
+	"\x0ewithhold_above\x18F \x01(\rR\rwithholdAbove\"\xaf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x01\x12\f\n" +
@@ -1416,7 +1421,8 @@ const file_stream_proto_rawDesc = "" +
 	"\rKIND_KEPT_SUM\x10\x04\x12\x15\n" +
 	"\x11KIND_KEPT_CHANGES\x10\x05\x12\x17\n" +
 	"\x13KIND_UNCHANGED_ROWS\x10\x06\x12\f\n" +
-	"\bKIND_IDS\x10\a\"\xb6\x02\n" +
+	"\bKIND_IDS\x10\a\x12\x11\n" +
+	"\rKIND_PREVIOUS\x10\b\"\xb6\x02\n" +
 	"\x0fHistoryResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x16\n" +

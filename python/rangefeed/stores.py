@@ -198,13 +198,21 @@ class Stores:
                 raise
             except Unanswered as failure:
                 patience.lost = True
-                why, seconds = str(failure), seconds * (2 if failure.late else 1)
+                why = str(failure)
+                if failure.late:
+                    seconds *= 2
+                    self._forget_store_of(place)
             self._places = [other for other in self._places if other is not place]
             if place != failed:
                 failed, since = place, time.monotonic()
             elif time.monotonic() > since + _STALE_SECONDS:
                 self._preferred = (place.source + 1) % len(self._control)
             patience.wait(why)
+
+    def _forget_store_of(self, silent: Place) -> None:
+        """Spares the store's other ranges a wait each. The requests that were waiting beside this one then forget nothing more."""
+        if any(place is silent for place in self._places):
+            self._places = [place for place in self._places if place.address != silent.address]
 
     def _locate(self, key: bytes, patience: Patience) -> Place:
         places = self._places

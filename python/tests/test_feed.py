@@ -290,7 +290,7 @@ class FeedTest(unittest.TestCase):
     @mock.patch.object(BaseFeed, "_ack_must_wait", lambda _: True)  # Otherwise only the latest of them would be sent.
     def test_a_loop_that_hides_checkpoints_acknowledges_them_only_once_the_program_is_done(self) -> None:
         consumer = {"name": "c", "ts": "11", "lag_seconds": 40, "hold_left_seconds": 60}
-        later, half_hold = 13 + (5000 << 18), 11 + (50_000 << 18)
+        later, half_hold = 11 + (69_000 << 18), 11 + (75_000 << 18)  # Half of what is left has run out at 70 s.
         events = [checkpoint(11), B, checkpoint(13, B), checkpoint(14), checkpoint(later), checkpoint(half_hold), END]
         for loop, (options, handle, want) in itertools.product(("changes", "transactions"), (
             ({}, lambda client, feed: feed.ack(all_done=True), [11, 13, later, half_hold]),

@@ -93,6 +93,8 @@ func (d dialect) object(header []string, cells []cell) (out []byte, err error) {
 	}
 	if len(cells) != len(header) {
 		return nil, fmt.Errorf("the header has %d cells, but this row has %d", len(header), len(cells))
+	} else if d.doubtsRows && d.readsAsRows(cells, len(header)) {
+		return nil, errMayBeRows
 	}
 	out = append(make([]byte, 0, 256), '{')
 	for i, name := range header {

@@ -3,7 +3,6 @@ package importer
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -48,6 +47,8 @@ type dialect struct {
 	nulls                  []string
 	// doubts has a check for each thing that neither the options nor the file have settled.
 	doubts []func(cell) error
+	// doubtsRows says that nothing has settled whether quotes may be text.
+	doubtsRows bool
 }
 
 // The ways forward from a cell that common writers of such files mean differently.
@@ -75,67 +76,77 @@ var (
 	doubtBackslash = doubt("a cell has a backslash, which may begin an escape or be part of it: "+sayWriter, func(c cell) bool { return strings.Contains(c.written, `\`) })
 	doubtNullMark  = doubt(`a cell is \N, which may be a null or a text: `+sayNull, func(c cell) bool { return c.written == nullMark })
 	doubtNullWord  = doubt(`a cell is NULL: give --null NULL if that is a null, as from mysql --batch, or --null '\N' if it is text`, func(c cell) bool { return c.written == "NULL" })
-	// A quote that is escaped as Spark and MySQL do it breaks the rules of CSV. A backslash does not.
-	doubtDoubled = doubt("a quoted cell has only doubled backslashes, which may each stand for one: "+
-		"give --escapes spark if Spark wrote the file, --quotes csv --escapes mysql if MySQL did, or else --escapes none",
+	// A quote that is escaped as Spark and MySQL do it breaks the rules of CSV. Their other escapes do not.
+	doubtEscapes = doubt("each backslash of a cell may begin an escape, or be part of it: "+
+		"give --escapes spark if Spark wrote the file, --escapes mysql if MySQL did, with --quotes csv if quotes enclose its cells, or else --escapes none",
 		func(c cell) bool {
-			return c.quoted && strings.Contains(c.text, `\\`) && !strings.ContainsAny(strings.ReplaceAll(c.text, `\\`, ""), `\"`)
+			return strings.Contains(c.text, `\`) && !strings.Contains(commonEscapes.Replace(c.text), `\`)
 		})
+	commonEscapes = strings.NewReplacer(`\\`, "", `\0`, "", "\\\n", "")
 )
 
-// doubtLines finds the cells that two stray quotes could have made of several rows. A spreadsheet that ends its rows
-// with CRLF breaks the lines of a cell with LF alone, and a cell without a delimiter has no row that is whole.
-func doubtLines(delimiter rune, s signs) func(cell) error {
-	rowEnd := "\n"
-	if s.crlf {
-		rowEnd = "\r\n"
+// doubtExport finds the cells of a database's export that was given CSV's delimiter.
+var doubtExport = doubt("each backslash of a cell may begin an escape, or be part of it: give --escapes postgres or --escapes mysql if one of those wrote the file, or else --escapes none",
+	func(c cell) bool { return !c.quoted && strings.Contains(c.text, `\`) && onlyEscapes(c.text) })
+
+func onlyEscapes(text string) bool {
+	for i := strings.IndexByte(text, '\\'); i >= 0; i = strings.IndexByte(text, '\\') {
+		if i+1 == len(text) {
+			return false
+		} else if _, known := escaped[text[i+1]]; !known && text[i+1] != '\\' {
+			return false
+		}
+		text = text[i+2:]
 	}
-	return doubt("a quoted cell runs over lines that could be rows of their own: give --quotes csv if the quotes enclose one cell, or --quotes text if they are part of the cells",
-		func(c cell) bool {
-			return c.quoted && strings.Contains(c.written, rowEnd) && (s.columns == 1 || strings.ContainsRune(c.text, delimiter))
-		})
+	return true
 }
 
-// doubtNeedlessQuotes finds the quotes that a writer of CSV had no cause to add. Excel's causes include a comma.
-func doubtNeedlessQuotes(delimiter rune, s signs) func(cell) error {
-	causes := "\"\n" + string(delimiter)
-	if s.crlf {
-		causes += ",;"
-	}
-	return doubt(quoteInDoubt, func(c cell) bool { return c.quoted && !strings.ContainsAny(c.text, causes) })
+var errMayBeRows = errors.New("a quoted cell runs over lines that could be rows of their own: give --quotes csv if the quotes enclose one cell, or --quotes text if they are part of the cells")
+
+// doubtLines finds the cells that two stray quotes could have made of several rows. A spreadsheet that ends its rows with CRLF breaks the lines of a cell with LF alone.
+func doubtLines(crlf bool) func(cell) error {
+	return doubt(errMayBeRows.Error(), func(c cell) bool {
+		return c.quoted && (strings.Contains(c.written, "\r\n") || !crlf && strings.Contains(c.written, "\n"))
+	})
 }
 
-// chooseDialect takes commas and semicolons for the signs of CSV proper. A file with another delimiter is as often
-// one of PostgreSQL's or MySQL's, so unless it shows its writer, it may have only cells that all of them mean alike.
-func (f *File) chooseDialect(ctx context.Context) (dialect, error) {
+// readsAsRows reports whether a record has several lines, which would be whole rows if its quotes were text.
+func (d dialect) readsAsRows(cells []cell, columns int) bool {
+	if !slices.ContainsFunc(cells, func(c cell) bool { return c.quoted && strings.Contains(c.written, "\n") }) {
+		return false
+	}
+	var written []string
+	for _, c := range cells {
+		written = append(written, c.written)
+	}
+	for line := range strings.Lines(strings.Join(written, string(d.delimiter))) {
+		if strings.TrimSpace(line) != "" && 1+strings.Count(line, string(d.delimiter)) != columns {
+			return false
+		}
+	}
+	return true
+}
+
+// chooseDialect takes commas, semicolons and a quoted name in the header for the signs of CSV proper. Any other file
+// is as often one of PostgreSQL's or MySQL's, so it may have only cells that all writers mean alike.
+func (f *File) chooseDialect() (dialect, error) {
 	o, delimiter := f.options, cmp.Or(f.options.Delimiter, ',')
 	d := dialect{delimiter: []byte(string(delimiter)), nulls: o.Nulls}
-	isCSV := delimiter == ',' || delimiter == ';'
-	if delimiter != ',' && o.Quotes == "" && o.Escapes == "" {
-		signs, err := f.survey(ctx, d.delimiter, !isCSV)
-		switch {
-		case err != nil:
+	if o.Quotes == "" && o.Escapes == "" {
+		in, err := f.lines()
+		if err != nil {
 			return d, err
-		case signs.quotedHeader:
-			o.Quotes = QuotesEnclose
-		case isCSV:
-			d.doubts = append(d.doubts, doubtLines(delimiter, signs))
-		case signs.nullMark && !signs.plainBackslash:
-			o.Escapes, d.doubts = PostgresEscapes, append(d.doubts, doubtQuote)
+		}
+		first := in.nextRecord()
+		switch isQuoted := func(name []byte) bool { return bytes.HasPrefix(name, []byte{'"'}) }; {
+		case o.Columns == nil && slices.ContainsFunc(bytes.Split(first, d.delimiter), isQuoted):
+		case delimiter == ',':
+			d.doubtsRows, d.doubts = true, append(d.doubts, doubtExport)
+		case delimiter == ';':
+			d.doubtsRows, d.doubts = true, append(d.doubts, doubtExport, doubtLines(bytes.HasSuffix(first, []byte("\r\n"))))
 		default:
-			o.Quotes = QuotesAreText
-			if signs.quotedCell {
-				o.Quotes, d.doubts = QuotesEnclose, append(d.doubts, doubtLines(delimiter, signs), doubtNeedlessQuotes(delimiter, signs))
-			}
-			// The databases write no header unasked, and none of these three.
-			fromSpreadsheet := o.Columns == nil && (signs.crlf || signs.quotedCell || signs.plainBackslash)
-			if o.Nulls == nil && fromSpreadsheet {
-				d.nulls = []string{""}
-			} else if o.Nulls == nil {
+			if o.Quotes, d.doubts = QuotesAreText, append(d.doubts, doubtQuote, doubtBackslash); o.Nulls == nil {
 				d.doubts = append(d.doubts, doubtEmpty, doubtNullWord)
-			}
-			if !signs.plainBackslash {
-				d.doubts = append(d.doubts, doubtBackslash)
 			}
 		}
 	}
@@ -152,59 +163,12 @@ func (f *File) chooseDialect(ctx context.Context) (dialect, error) {
 		d.doubts = append(d.doubts, doubtNullWord)
 	}
 	if o.Escapes == "" {
-		d.doubts = append(d.doubts, doubtDoubled)
+		if o.Quotes != QuotesAreText {
+			d.doubts = append(d.doubts, doubtEscapes)
+		}
 		if o.Nulls == nil {
 			d.doubts = append(d.doubts, doubtNullMark)
 		}
 	}
 	return d, nil
-}
-
-// signs are what a file shows of its writer.
-type signs struct {
-	// These three are of the first line.
-	columns            int
-	quotedHeader, crlf bool
-
-	quotedCell, nullMark bool
-	// plainBackslash says that some backslash begins no escape, or follows the drive of a Windows path.
-	plainBackslash bool
-}
-
-// survey looks at the header, and then at all lines if it is asked to.
-func (f *File) survey(ctx context.Context, delimiter []byte, whole bool) (s signs, err error) {
-	in, err := f.lines()
-	if err != nil {
-		return s, err
-	}
-	line := in.nextRecord()
-	s.columns, s.crlf = 1+bytes.Count(line, delimiter), bytes.HasSuffix(line, []byte("\r\n"))
-	for name := range bytes.SplitSeq(line, delimiter) {
-		s.quotedHeader = s.quotedHeader || f.options.Columns == nil && bytes.HasPrefix(name, []byte{'"'})
-	}
-	for ; whole && !s.quotedHeader && line != nil && ctx.Err() == nil; line = in.nextRecord() {
-		if bytes.IndexByte(line, '"') < 0 && bytes.IndexByte(line, '\\') < 0 {
-			continue
-		}
-		for rest := range bytes.SplitSeq(withoutEnding(line), delimiter) {
-			if string(rest) == nullMark {
-				s.nullMark = true
-				continue
-			}
-			rest, quoted := bytes.CutPrefix(rest, []byte{'"'})
-			s.quotedCell, s.plainBackslash = s.quotedCell || quoted, s.plainBackslash || beginsWithDrive(rest)
-			// A backslash at the end would be MySQL's, before a delimiter or a line break that is part of the cell.
-			for i := bytes.IndexByte(rest, '\\'); i >= 0 && i+1 < len(rest); i = bytes.IndexByte(rest, '\\') {
-				_, isEscape := escaped[rest[i+1]]
-				s.plainBackslash = s.plainBackslash || !isEscape && rest[i+1] != '\\' && rest[i+1] != '"'
-				rest = rest[i+2:]
-			}
-		}
-	}
-	return s, cmp.Or(ctx.Err(), in.Err())
-}
-
-// beginsWithDrive is true of C:\new, which a writer that escapes would give as C:\\new.
-func beginsWithDrive(text []byte) bool {
-	return len(text) > 2 && unicode.IsLetter(rune(text[0])) && bytes.HasPrefix(text[1:], []byte(`:\`)) && !bytes.HasPrefix(text[1:], []byte(`:\\`))
 }

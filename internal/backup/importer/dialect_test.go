@@ -10,28 +10,29 @@ import (
 
 func TestExportsKeepTheirNullsAndTheirText(t *testing.T) {
 	t.Parallel()
-	tabs := Options{Delimiter: '\t'}
+	sheet, postgres := Options{Delimiter: '\t', Quotes: QuotesEnclose}, Options{Delimiter: '\t', Escapes: PostgresEscapes}
+	plain := Options{Delimiter: '\t', Quotes: QuotesAreText}
 	for name, c := range map[string]struct {
 		o             Options
 		content, want string
 	}{
 		"PostgreSQL's and DuckDB's CSV":  {Options{}, "id,a,b,c,d\n1,,\"\",NULL,\"x\r\ny\"\n", `"a":null,"b":"","c":"NULL","d":"x\r\ny"`},
-		"a spreadsheet's":                {Options{Delimiter: ';'}, "id;a;b;c\r\n1;;\"x;\"\"\";C:\\new\r\n", `"a":null,"b":"x;\"","c":"C:\\new"`},
+		"a spreadsheet's":                {Options{Delimiter: ';'}, "id;a;b;c\r\n1;;\"x;\"\"\";C:\\new\\dir\r\n", `"a":null,"b":"x;\"","c":"C:\\new\\dir"`},
 		"CRLF throughout":                {Options{}, "id,a\r\n1,\"x\r\ny\"\r\n", `"a":"x\ny"`},
-		"PostgreSQL's text":              {tabs, "id\ta\tb\tc\td\n1\t\\N\t\t\\\\N\t5\" x\\ty\\r\\n\n", `"a":null,"b":"","c":"\\N","d":"5\" x\ty\r\n"`},
-		"MySQL's, without a header":      {Options{Delimiter: '\t', Columns: []string{"id", "a", "b"}}, "1\t\\N\tx\\\ty\\\n\\0\n", `"a":null,"b":"x\ty\n\u0000"`},
+		"PostgreSQL's text":              {postgres, "id\ta\tb\tc\td\n1\t\\N\t\t\\\\N\t5\" x\\ty\\r\\n\n", `"a":null,"b":"","c":"\\N","d":"5\" x\ty\r\n"`},
+		"MySQL's, without a header":      {Options{Delimiter: '\t', Escapes: MySQLEscapes, Columns: []string{"id", "a", "b"}}, "1\t\\N\tx\\\ty\\\n\\0\n", `"a":null,"b":"x\ty\n\u0000"`},
 		"MySQL's with quotes":            {Options{Quotes: QuotesEnclose, Escapes: MySQLEscapes}, "id,a,b,c\n1,\\N,\"\",\"5\\\", \\\\\"\n", `"a":null,"b":"","c":"5\", \\"`},
 		"the mysql client's":             {Options{Delimiter: '\t', Escapes: MySQLEscapes, Nulls: []string{"NULL"}}, "id\ta\tb\n1\tNULL\t\"x\\ny\"\n", `"a":null,"b":"\"x\ny\""`},
 		"Spark's":                        {Options{Escapes: SparkEscapes}, "id,a,b,c,d\n1,,\"\",\"x\\\"\\\\\",a\\\\b\n", `"a":null,"b":"","c":"x\"\\","d":"a\\\\b"`},
 		"R's":                            {Options{Delimiter: '\t', Nulls: []string{"NA"}}, "\"id\"\t\"a\"\t\"b\"\n1\tNA\t\"NA\"\n", `"a":null,"b":"NA"`},
 		"quotes around everything":       {Options{Nulls: []string{`""`}}, "\"id\",\"a\"\n\"1\",\"\"\n", `"a":null`},
-		"a spreadsheet's with tabs":      {tabs, "id\ta\tb\tc\r\n1\t\tNULL\t5\" x\r\n", `"a":null,"b":"NULL","c":"5\" x"`},
-		"Excel's quotes among tabs":      {tabs, "id\ta\tb\tc\r\n1\t\"x, y\"\t\"5\"\"\"\t\"x\ty\nz\"\r\n", `"a":"x, y","b":"5\"","c":"x\ty\nz"`},
+		"a spreadsheet's with tabs":      {sheet, "id\ta\tb\tc\r\n1\t\tNULL\t\"5\"\" x\"\r\n", `"a":null,"b":"NULL","c":"5\" x"`},
+		"Excel's quotes among tabs":      {sheet, "id\ta\tb\tc\r\n1\t\"x, y\"\t\"5\"\"\"\t\"x\ty\nz\"\r\n", `"a":"x, y","b":"5\"","c":"x\ty\nz"`},
 		"Excel's lines among semicolons": {Options{Delimiter: ';'}, "id;a\r\n1;\"x;y\nz\"\r\n", `"a":"x;y\nz"`},
-		"pandas's quotes among tabs":     {tabs, "id\ta\tb\n1\t\t\"5\"\" x\"\n", `"a":null,"b":"5\" x"`},
-		"Windows paths":                  {tabs, "id\ta\tb\tc\n1\tC:\\temp\\new\tD:\\\t\n", `"a":"C:\\temp\\new","b":"D:\\","c":null`},
-		"PostgreSQL's Windows paths":     {tabs, "id\ta\tb\r\n1\tC:\\\\new\t\\N\r\n", `"a":"C:\\new","b":null`},
-		"plain text with tabs":           {tabs, "id\ta\tb\t\n1\tC:\\new\\dir\t5\" \t\n", `"a":"C:\\new\\dir","b":"5\" "`},
+		"pandas's quotes among tabs":     {sheet, "id\ta\tb\n1\t\t\"5\"\" x\"\n", `"a":null,"b":"5\" x"`},
+		"Windows paths":                  {sheet, "id\ta\tb\tc\n1\tC:\\temp\\new\tD:\\\t\n", `"a":"C:\\temp\\new","b":"D:\\","c":null`},
+		"PostgreSQL's Windows paths":     {postgres, "id\ta\tb\r\n1\tC:\\\\new\t\\N\r\n", `"a":"C:\\new","b":null`},
+		"plain text with tabs":           {plain, "id\ta\tb\t\n1\tC:\\new\\dir\t5\" \t\n", `"a":"C:\\new\\dir","b":"5\" "`},
 	} {
 		c.o.Format = CSV
 		if got, want := outcome(t, c.content, c.o), `p/1 {"id":"1",`+c.want+`};`; got != want {
@@ -58,6 +59,14 @@ func TestACellInDoubtIsRefusedUntilItsAdviceIsFollowed(t *testing.T) {
 		{'|', `old\new`, map[string]string{"--quotes csv": `"old\\new"`, "--escapes postgres": `"old\new"`, "--quotes text": `"old\\new"`}},
 		{',', `\N`, map[string]string{"--escapes mysql": `null`, `--null '\N'`: `null`, "--null ''": `"\\N"`}},
 		{',', `"a\\b"`, map[string]string{"--escapes spark": `"a\\b"`, "--escapes none": `"a\\\\b"`}},
+		{',', `a\\b`, map[string]string{"--escapes mysql": `"a\\b"`, "--escapes none": `"a\\\\b"`}},
+		{'\t', `\N`, map[string]string{"--escapes postgres": `null`}},
+		{'\t', `Q:\nwhy`, map[string]string{"--escapes postgres": `"Q:\nwhy"`, "--quotes text": `"Q:\\nwhy"`}},
+		{'\t', `"5"""`, map[string]string{"--quotes csv": `"5\""`, "--escapes postgres": `"\"5\"\"\""`}},
+		{',', "\"a\n2,b\"", map[string]string{"--quotes csv": `"a\n2,b"`}},
+		{';', "\"a\nb\"", map[string]string{"--quotes csv": `"a\nb"`}},
+		{',', `cr\r\nlf`, map[string]string{"--escapes postgres": `"cr\r\nlf"`, "--escapes none": `"cr\\r\\nlf"`}},
+		{';', `C:\new`, map[string]string{"--escapes postgres": `"C:\new"`, "--escapes none": `"C:\\new"`}},
 		{',', `"5\" x"`, map[string]string{"--escapes spark": `"5\" x"`}},
 		{';', "\"a\n2;b\"", map[string]string{"--quotes csv": `"a\n2;b"`}},
 	} {
@@ -80,13 +89,15 @@ func TestMySQLsWordForNullIsNotTakenForTextUnasked(t *testing.T) {
 	}
 }
 
-func TestAWindowsPathIsNotUnescapedBecauseOfANull(t *testing.T) {
+func TestNoOtherCellSettlesWhatOneMeans(t *testing.T) {
 	t.Parallel()
-	const content = "id\ta\tb\n1\tC:\\temp\\new\t\\N\n"
-	refusal := outcome(t, content, Options{Format: CSV, Delimiter: '\t'})
-	got := outcome(t, content, Options{Format: CSV, Delimiter: '\t', Nulls: []string{nullMark}})
-	if !strings.Contains(refusal, `--null '\N'`) || got != `p/1 {"id":"1","a":"C:\\temp\\new","b":null};` {
-		t.Errorf("it gives %s, and then %s", refusal, got)
+	for _, content := range []string{
+		"id\ta\tb\r\n1\tx\t\r\n", "id\ta\tb\r\n1\tx\tNULL\r\n", // A database's export from Windows, or a spreadsheet's file.
+		"id\ta\tb\n1\t\"x\"\"\"\t\n", "id\ta\tb\n1\tC:\\new\t\n", "id\ta\tb\n1\tC:\\temp\\new\t\\N\n", "id\ta\tb\n1\t\"x\ny\"\tz\n",
+	} {
+		if got := outcome(t, content, Options{Format: CSV, Delimiter: '\t'}); !strings.HasPrefix(got, "line 2: ") || !strings.Contains(got, "give --") {
+			t.Errorf("%q gives %s", content, got)
+		}
 	}
 }
 

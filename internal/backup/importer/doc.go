@@ -20,17 +20,13 @@
 // If the usual programs mean different things by a cell, and you have not said which wrote the file, the command refuses it
 // and names the line and the flags. Such cells are:
 //
-//   - with tabs or bars, a cell that is empty or NULL, unless the file shows that a spreadsheet or a similar program saved
-//     it. It shows that by a header together with CRLF line endings, a quoted cell or a Windows path;
-//   - with tabs or bars, a cell such as "big", whose quotes CSV would not need, or such as old\new, which may have an
-//     escape. A file with a path such as C:\new has no escapes;
+//   - with tabs or bars, a cell that is empty or NULL, begins with a quote, or has a backslash;
 //   - with "--escapes mysql", the cell NULL;
-//   - \N in a file without escapes, and a quoted cell whose backslashes are all doubled;
-//   - except with commas, a quoted cell that has both the delimiter and the ending of a row, since two stray quotes would
-//     join rows in the same way.
+//   - with commas or semicolons, \N, and a cell whose backslashes could all be PostgreSQL's, MySQL's or Spark's escapes;
+//   - a quoted cell over several lines, since two stray quotes would join rows in the same way. With commas it is in doubt
+//     only if those lines would be whole rows, and with semicolons also if one of them ends as the file's rows do.
 //
-// A header with a quoted name counts as "--quotes csv". On Windows the databases end their lines with CRLF too, so always
-// give --escapes for their files there.
+// A header with a quoted name counts as "--quotes csv". Nothing else in a file settles what one of its cells means.
 //
 // # Parquet
 //

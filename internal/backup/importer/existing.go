@@ -111,8 +111,8 @@ func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, 
 			return fmt.Errorf("nothing was written, since keys of this file were written as early as %s, and the cluster's history no longer shows whether %q has been deleted since: %w",
 				firstWritten.Time().Format(client.TimeLayout), missing, ErrUndecided)
 		case imported.KnownUntil(record) < horizon:
-			return fmt.Errorf("nothing was written, since the cluster was created by an earlier release, restored or rebuilt, and so cannot tell whether this file was imported before and %q has been deleted since; "+
-				"if no row of an unrecorded import has been deleted, give --trust-record once, and new files need no flag from then on; otherwise %w", missing, ErrUndecided)
+			return fmt.Errorf("nothing was written, since the cluster was created by an earlier release, used by one, restored or rebuilt, and so cannot tell whether this file was imported before and %q has been deleted since; "+
+				"if no row of an unrecorded import has been deleted, and nobody still imports with a release from before cluster version 3, give --trust-record once, and new files need no flag from then on; otherwise %w", missing, ErrUndecided)
 		}
 		return nil
 	})

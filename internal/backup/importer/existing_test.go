@@ -8,12 +8,15 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc/metadata"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/imported"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/rpc"
 )
 
 // A site is a cluster without a capture node, which no import needs.
@@ -77,7 +80,10 @@ func (s site) until(step func() error) {
 }
 
 func connect(t *testing.T) (*kv.DB, *client.Admin) {
-	c := clustertest.Start(t, cluster.Config{})
+	return connectTo(t, clustertest.Start(t, cluster.Config{}))
+}
+
+func connectTo(t *testing.T, c *cluster.Cluster) (*kv.DB, *client.Admin) {
 	db, err := kv.Connect(t.Context(), kv.Config{Control: c.ControlAddrs()})
 	must(t, err)
 	t.Cleanup(func() { db.Close() })
@@ -102,11 +108,17 @@ func TestAnExtractOfAnEarlierFilePutsBackNoDeletedRow(t *testing.T) {
 
 func TestAnExtractOfAnUnrecordedFilePutsBackNoDeletedRow(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "`import` can put back a long-deleted row that a command from before cluster version 3 imported into a new cluster", `gave \{Rows:1 Written:1 `) {
-		return
-	}
-	db, admin := connect(t)
+	c := clustertest.Start(t, cluster.Config{})
+	db, admin := connectTo(t, c)
 	s := site{t, db, admin}
+	conn, err := rpc.Dial(c.ControlAddrs()[0], nil)
+	must(t, err)
+	defer conn.Close()
+	lookUpAsThatImport := func() error {
+		_, err := pdpb.NewPDClient(conn).GetRegion(metadata.AppendToOutgoingContext(t.Context(), "rangefeed-at-once", "1"), &pdpb.GetRegionRequest{})
+		return err
+	}
+	s.until(lookUpAsThatImport)
 	s.write("a", kv.Write{Value: []byte(`{"id":"a"}`)}) // That is all that such an import leaves.
 	s.write("a", kv.Write{Delete: true})
 	s.until(func() error {
@@ -122,6 +134,11 @@ func TestAnExtractOfAnUnrecordedFilePutsBackNoDeletedRow(t *testing.T) {
 		return err
 	})
 	s.run("a", "", Result{}, ErrUndecided)
+
+	s.until(func() error { return admin.TrustImports(t.Context()) })
+	s.until(lookUpAsThatImport) // So does any program with an earlier Go client.
+	s.forget()
+	s.run("b", "", Result{Rows: 1, Written: 1}, nil)
 }
 
 func TestOnlyKeysThatAnEarlierFileMayHaveHadAreInDoubt(t *testing.T) {

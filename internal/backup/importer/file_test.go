@@ -112,7 +112,7 @@ func TestStrayQuotesDoNotJoinRows(t *testing.T) {
 	for _, c := range []struct{ quotes, content, want string }{
 		{QuotesAreText, doubtful, `p/1 {"id":"1","n":"\"big"};p/2 {"id":"2","n":"5\""};`},
 		{QuotesEnclose, doubtful, `p/1 {"id":"1","n":"big\n2\t5"};`},
-		{"", "id\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
+		{QuotesEnclose, "id\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
 		{"", "\"id\"\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
 	} {
 		f, err := open(t, c.content, Options{Format: CSV, Delimiter: '\t', Quotes: c.quotes})

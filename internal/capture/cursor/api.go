@@ -54,6 +54,9 @@ type Request struct {
 	Quiet bool
 	// Slots, if set, leaves out the changes of other slots. The sums are still those of all. It is for ByCommit only.
 	Slots *Slots
+	// Previous gives each change with the value that it has replaced, or as a delete if it has replaced none. All of
+	// that comes from the stores, so it suits only a reader that is far behind. It is for ByCommit only.
+	Previous bool
 }
 
 // MaxBatchBytes bounds a batch's changes, unless it holds a single larger one. A

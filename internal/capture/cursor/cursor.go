@@ -127,6 +127,10 @@ func (c *cursor) step() (batch Batch, more bool) {
 	if c.replay.slice != nil {
 		return c.readSlice()
 	}
+	if c.req.Previous {
+		c.askStores(timestamp.Max)
+		return Batch{}, false
+	}
 	if c.sieved {
 		if !c.sieve.following && !c.sieve.broad && c.at.Complete() < c.shard.Head().Add(-pollInterval) {
 			c.source.sifting <- struct{}{}
@@ -143,10 +147,7 @@ func (c *cursor) step() (batch Batch, more bool) {
 		c.widen()
 	}
 	if c.gapEnd = r.GapEnd; r.GapEnd != 0 {
-		// A scan beyond the keys' checkpoint would only hold memory and wait.
-		until := min(r.GapEnd, c.req.Until, c.source.Oldest(c.req.Keys).Resolved)
-		if until > c.at.Complete() {
-			c.startSlice(until)
+		if c.askStores(r.GapEnd) {
 			return Batch{}, false
 		}
 	} else if ceiling, held := c.confirmedShortOf(endOf(r.Frame)); held {
@@ -163,6 +164,15 @@ func (c *cursor) step() (batch Batch, more bool) {
 		}
 	}
 	return c.readPending()
+}
+
+// askStores starts a slice of a gap, if the stores can fill any of it. A scan beyond the keys' checkpoint would only hold memory and wait.
+func (c *cursor) askStores(gapEnd timestamp.TS) (asked bool) {
+	until := min(gapEnd, c.req.Until, c.source.Oldest(c.req.Keys).Resolved)
+	if asked = until > c.at.Complete(); asked {
+		c.startSlice(until)
+	}
+	return asked
 }
 
 func endOf(f log.Frame) timestamp.TS {

@@ -44,10 +44,6 @@ func (o *outage) Scan(ctx context.Context, keys backfill.Keys, from, until times
 	return o.world.Scan(ctx, keys, from, until, emit)
 }
 
-func (o *outage) ScanWide(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
-	return o.Scan(ctx, keys, from, until, emit)
-}
-
 // work commits to the ranges that are up, and resolves them.
 func (o *outage) work(commits int) (up span.Set) {
 	var ranges []int

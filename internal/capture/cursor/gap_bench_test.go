@@ -34,10 +34,6 @@ func (m manyStores) Oldest(span.Span) frontier.Status { return frontier.Status{R
 func (manyStores) Marks() []frontier.Mark             { return nil }
 func (manyStores) SetEager(bool)                      {}
 
-func (m manyStores) ScanWide(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
-	return m.Scan(ctx, keys, from, until, emit)
-}
-
 func (manyStores) Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
 	const half, answerBytes = storeCount / 2, 64 << 10
 	var one sync.Mutex

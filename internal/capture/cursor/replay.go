@@ -113,7 +113,7 @@ func (c *cursor) widthOf(q query, limit timestamp.TS) timestamp.TS {
 
 // storeKeys returns the keys to ask the stores for.
 func (c *cursor) storeKeys() backfill.Keys {
-	keys := backfill.Keys{Set: c.req.Keys, Partition: c.req.Partition}
+	keys := backfill.Keys{Set: c.req.Keys, Partition: c.req.Partition, Previous: c.req.Previous}
 	if own := c.shard.Partition(); own.Of > 1 {
 		keys.Partition = own
 	}

@@ -28,7 +28,6 @@ type Subscription interface {
 // History reads the stores. *backfill.Client is one.
 type History interface {
 	Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error
-	ScanWide(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error
 }
 
 // Config says where cursors read, and what all of them together may take.
@@ -112,11 +111,11 @@ func (s *Source) open(req Request) *cursor {
 		limited: !req.Keys.Whole(),
 	}
 	c.replay.standing.opened = s.opened.Add(1)
-	if req.Partition.Of <= 1 || req.Partition == c.shard.Partition() {
+	if req.Partition.Covers(c.shard.Partition()) {
 		c.req.Partition = change.Partition{}
 	}
 	c.filtered = c.limited || c.req.Partition.Of > 1
-	if c.sieved = c.filtered || req.Slots != nil; c.sieved {
+	if c.sieved = (c.filtered || req.Slots != nil) && !req.Previous; c.sieved {
 		c.sieve.key, c.sieve.broad = streamKey(c.req), !c.filtered
 		c.sieve.twins = s.router.countTwin(c.sieve.key, 1)
 	}

@@ -53,7 +53,8 @@ func (s *Source) maxSpoolBytes() int64 {
 //
 // A spool is only a cache. If it fails in any way, the reader asks the stores for the slice.
 type spool struct {
-	keys span.Set
+	keys     span.Set
+	previous bool // See Request.Previous.
 	division
 	after, through timestamp.TS
 	stop           context.CancelCauseFunc
@@ -144,7 +145,7 @@ func (c *cursor) joinSpool(after, width timestamp.TS, bytes int64) *spool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, sp := range s.spools {
-		if sp.spent.Load() || sp.through <= after || !sp.serves(c) || !slices.EqualFunc(sp.keys.Spans(), c.req.Keys.Spans(), span.Span.Equal) {
+		if sp.spent.Load() || sp.through <= after || sp.previous != c.req.Previous || !sp.serves(c) || !slices.EqualFunc(sp.keys.Spans(), c.req.Keys.Spans(), span.Span.Equal) {
 			continue
 		}
 		if sp.after <= after {
@@ -166,7 +167,7 @@ func (c *cursor) joinSpool(after, width timestamp.TS, bytes int64) *spool {
 
 	ctx, stop := context.WithCancelCause(context.Background())
 	sp := &spool{
-		keys: c.req.Keys, division: d, after: after, through: after + min(width, until-after), readers: 1,
+		keys: c.req.Keys, previous: c.req.Previous, division: d, after: after, through: after + min(width, until-after), readers: 1,
 		stop: stop, ready: make(chan struct{}), done: make(chan struct{}), runs: c.shard.NewSpool(s.spoolBlockBytes(), d.bins, d.slots != nil),
 	}
 	s.spools = append(s.spools, sp)
@@ -262,8 +263,8 @@ func (sp *spool) fill(ctx context.Context, s *Source, who standing, limit int64)
 				return ctx.Err()
 			}
 		}
-		keys := backfill.Keys{Set: sp.keys, Partition: s.cfg.Shard.Partition()}
-		err := s.cfg.History.ScanWide(ctx, keys, sp.after, sp.through, func(b change.Block) error {
+		keys := backfill.Keys{Set: sp.keys, Partition: s.cfg.Shard.Partition(), Previous: sp.previous}
+		err := s.cfg.History.Scan(ctx, keys, sp.after, sp.through, func(b change.Block) error {
 			sp.heard.Store(true)
 			s.replayedBytes.Add(uint64(len(b)))
 			for run.Bytes()+len(b) > s.maxSliceBytes() {

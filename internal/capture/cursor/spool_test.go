@@ -299,3 +299,20 @@ func TestWorkersInAGapHaveTheSumsOfTheWholeGroup(t *testing.T) {
 		t.Errorf("only %d slices were lost inside a transaction", inside)
 	}
 }
+
+func TestPreviousValuesComeNeitherFromTheLogNorFromASpoolOfChanges(t *testing.T) {
+	w := newPatientWorld(t)
+	from := w.backlog(1500)
+	for range 20 {
+		w.commit(100, "a", "b")
+	}
+	w.settle()
+	changes := w.read(Request{From: from}).intoSpool()
+	values := w.read(Request{From: from, Previous: true}).intoSpool()
+	for _, r := range []*reader{
+		w.read(Request{From: from}), w.read(Request{From: from, Previous: true, Partition: change.Partition{Index: 1, Of: 2}}),
+		w.read(Request{From: from, Previous: true, Slots: worker(0, 16)}), w.read(Request{From: from, Previous: true, Keys: rangeKeys(1)}), changes, values,
+	} {
+		r.mustReach(w.now)
+	}
+}

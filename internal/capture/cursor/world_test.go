@@ -265,6 +265,9 @@ func (w *world) Scan(ctx context.Context, keys backfill.Keys, from, until timest
 		w.mu.Lock()
 		w.scanned++
 		w.mu.Unlock()
+		if keys.Previous {
+			r = replacedBy(r)
+		}
 		if err := errors.Join(ctx.Err(), emit(change.Block{}.AppendRecord(r))); err != nil {
 			return err
 		}
@@ -272,8 +275,9 @@ func (w *world) Scan(ctx context.Context, keys backfill.Keys, from, until timest
 	return nil
 }
 
-func (w *world) ScanWide(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
-	return w.Scan(ctx, keys, from, until, emit)
+// replacedBy makes up the previous value of a change.
+func replacedBy(r change.Record) change.Record {
+	return change.Block{}.Append(change.Change{TS: r.TS(), Key: r.Key(), Value: append([]byte("before "), r.Change().Value...)}).First()
 }
 
 // A reader checks every promise on each batch that its cursor yields.
@@ -335,7 +339,11 @@ func (r *reader) drain() *reader {
 }
 
 func (r *reader) wanted(keys span.Set, from, until timestamp.TS) []change.Record {
-	return slices.DeleteFunc(r.w.between(keys, from, until), func(c change.Record) bool { return !r.req.Partition.Contains(c.Key()) })
+	wanted := slices.DeleteFunc(r.w.between(keys, from, until), func(c change.Record) bool { return !r.req.Partition.Contains(c.Key()) })
+	for i := 0; r.req.Previous && i < len(wanted); i++ {
+		wanted[i] = replacedBy(wanted[i])
+	}
+	return wanted
 }
 
 func (r *reader) owns(c change.Record) bool {

@@ -80,8 +80,10 @@ func (p *place) inTurn(ctx context.Context, w *window.Window, size int64, keys [
 		ending := window.Unmeasured
 		if err == nil {
 			ending = window.Succeeded
-		} else if kv.IsOverload(err) || ctx.Err() != nil {
-			ending = window.Overloaded
+		} else if kv.IsOverload(err) {
+			ending = window.Refused
+		} else if ctx.Err() != nil {
+			ending = window.TimedOut
 		}
 		turn.Leave(ending)
 	}()

@@ -120,8 +120,9 @@
 // # Limits
 //
 //   - For each: capture node. Limit: An eighth of the heap, of which a quarter is for parts that have no stamp yet. When it
-//     is reached: The oldest are given up, and the join waits for the frontier to pass them.
-//   - For each: part. Limit: Five seconds without a stamp. When it is reached: The same.
+//     is reached: The older frames keep only those parts. If that is not enough, the oldest are given up, and the join
+//     waits for the frontier to pass them.
+//   - For each: part. Limit: Fifteen seconds without a stamp. When it is reached: The part is given up.
 //   - For each: stream of parts. Limit: 4 MiB unsent on the store. When it is reached: The store discards the oldest, and
 //     counts them in rangefeed_store_discarded_parts_total. No commit waits for capture.
 //

@@ -106,7 +106,7 @@ func New(maxBytes int) *Core { return &Core{maxBytes: maxBytes, parts: newParts(
 func (c *Core) Counts() Counts { return c.counts }
 
 // Bytes returns about how much memory the Core holds.
-func (c *Core) Bytes() int { return c.parts.bytes + c.decidedBytes() }
+func (c *Core) Bytes() int { return c.parts.bytes() + c.decidedBytes() }
 
 func (c *Core) decidedBytes() int { return c.readyBytes + c.ledger.bytes() + c.guards.bytes }
 
@@ -118,9 +118,7 @@ func (c *Core) blind(to timestamp.TS) { c.blindTo = max(c.blindTo, to) }
 func (c *Core) Parts(f *Frame) {
 	c.parts.add(f, max(c.head, c.frontier))
 	// A writer that leaves a part out has the others dropped, and drops are not logged.
-	for c.parts.bytes > c.maxBytes/partsShare {
-		c.parts.shedOldest()
-	}
+	c.parts.keepWithin(c.maxBytes / partsShare)
 }
 
 // Batch takes a batch of the log, which it does not keep. Batches may be missing or repeated.

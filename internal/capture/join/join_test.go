@@ -1,6 +1,7 @@
 package join
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -184,8 +185,8 @@ func TestRandomJoinStaysCompleteWithinLittleMemory(t *testing.T) {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			// What has been joined takes a page of the ledger at worst, where it took a few bytes before.
-			if held := n.core.Bytes(); held > 3*maxBytes || n.core.parts.bytes > maxBytes/4 {
-				t.Fatalf("seed %d: the join holds %d bytes, %d of them in parts, and may have %d", seed, held, n.core.parts.bytes, maxBytes)
+			if held := n.core.Bytes(); held > 3*maxBytes || n.core.parts.bytes() > maxBytes/4 {
+				t.Fatalf("seed %d: the join holds %d bytes, %d of them in parts, and may have %d", seed, held, n.core.parts.bytes(), maxBytes)
 			}
 		}
 		shed, ahead = shed+int(n.core.Counts().Shed), ahead+n.ahead
@@ -250,9 +251,7 @@ func TestPartsWithoutADecisionAreForgotten(t *testing.T) {
 	}
 	c.Parts(frame)
 	for _, after := range []time.Duration{partLife, partLife + time.Millisecond} {
-		for _, r := range w.ranges {
-			r.frontier = epoch.Add(after)
-		}
+		w.setFrontier(epoch.Add(after))
 		if _, err := c.Advance(w, false); err != nil || (c.Bytes() > 0) != (after == partLife) {
 			t.Fatalf("after %s the join holds %d bytes: %v", after, c.Bytes(), err)
 		}
@@ -275,6 +274,60 @@ func TestAPartCountsAsShedOnlyIfItIsStampedAfterAll(t *testing.T) {
 	b.Add(sequence.Name{}, 5, []sequence.Serial{{Store: 1, Number: 3}, {Store: 1, Number: 99}, {Store: 1, Number: 100}})
 	if c.Batch(b); c.Counts().Shed != 1 || c.Counts().LateParts != 1 {
 		t.Errorf("of a part that was given up, one that is there and one that is late, the counts are %+v", c.Counts())
+	}
+}
+
+// The frames are ten times what the memory for parts could hold whole.
+func TestTheSlowPartsOfManyFramesAreAllKept(t *testing.T) {
+	t.Parallel()
+	const frames, perFrame, valueBytes = 100, 100, 250
+	w, c := newWorld(1), New(partsShare*frames*perFrame*valueBytes/10)
+	w.setFrontier(epoch)
+	c.Batch(&sequence.Batch{Fence: epoch, Complete: true})
+	head, stamped := epoch, change.Block(nil)
+	changeOf := func(serial uint64) change.Change {
+		return change.Change{Key: fmt.Append(nil, serial), Value: bytes.Repeat([]byte{byte(serial)}, valueBytes)}
+	}
+	stamp := func(serials []uint64) {
+		b := &sequence.Batch{After: head, Complete: true}
+		stamped = nil
+		for _, serial := range serials {
+			head++
+			b.Add(sequence.Name{}, head, []sequence.Serial{{Store: 1, Number: serial}})
+			committed := changeOf(serial)
+			committed.TS = head
+			stamped = stamped.Append(committed)
+		}
+		b.Fence = head
+		c.Batch(b)
+		step, err := c.Advance(w, false)
+		if err != nil || step.Checkpoint != head || !bytes.Equal(step.Changes, stamped) {
+			t.Fatalf("the join is at %d of %d, held by %s, with %d of %d bytes: %v", step.Checkpoint, head, step.Hold, len(step.Changes), len(stamped), err)
+		}
+	}
+	var slow []uint64
+	for n := range uint64(frames) {
+		sent := &pb.PartsFrame{First: n * perFrame}
+		var quick []uint64
+		for i := range uint64(perFrame) {
+			part := change.Block(nil).Append(changeOf(sent.First + i))
+			sent.Sizes, sent.Changes = append(sent.Sizes, uint32(len(part))), append(sent.Changes, part...)
+			if i == n {
+				slow = append(slow, sent.First+i)
+			} else {
+				quick = append(quick, sent.First+i)
+			}
+		}
+		f, err := ReadFrame(1, sent)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Parts(f)
+		stamp(quick)
+	}
+	stamp(slow)
+	if held := c.parts.bytes(); held != 0 {
+		t.Errorf("%d bytes of parts are left, though all are decided", held)
 	}
 }
 
@@ -305,9 +358,7 @@ func FuzzFrameOfParts(f *testing.F) {
 			return
 		}
 		w, c := newWorld(1), New(plenty)
-		for _, r := range w.ranges {
-			r.frontier = epoch
-		}
+		w.setFrontier(epoch)
 		c.Batch(&sequence.Batch{Fence: epoch, Complete: true})
 		c.Parts(frame)
 		c.Batch(&b)

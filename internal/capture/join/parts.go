@@ -15,9 +15,12 @@ import (
 
 const (
 	// partLife is how long a part waits for its decision. One that is stamped later still is left to the frontier.
-	partLife = 5 * time.Second
+	// The oracle waits five seconds for a transaction's last vote, and the first vote may itself be seconds late.
+	partLife = 15 * time.Second
 	// frameBytes is about what a frame takes beside its parts.
 	frameBytes = 200
+	// decided marks the end of a part that has been taken.
+	decided uint32 = 1 << 31
 )
 
 // A Frame is the parts with consecutive serials from one start of one store.
@@ -30,6 +33,7 @@ type Frame struct {
 
 	undecided int
 	heardAt   timestamp.TS
+	queue     *queue
 	place     *list.Element
 }
 
@@ -49,7 +53,7 @@ func ReadFrame(store uint64, m *pb.PartsFrame) (*Frame, error) {
 		end += int(size)
 		f.ends[i] = uint32(end)
 	}
-	if end != len(f.changes) || f.next() <= f.first {
+	if end != len(f.changes) || uint64(end) >= uint64(decided) || f.next() <= f.first {
 		return nil, errMalformed
 	}
 	return f, nil
@@ -60,11 +64,50 @@ func (f *Frame) next() uint64 { return f.first + uint64(len(f.ends)) }
 // Bytes returns about how much memory the frame holds.
 func (f *Frame) Bytes() int { return frameBytes + cap(f.changes) + 4*cap(f.ends) }
 
+// part returns the changes of the part with an index.
+func (f *Frame) part(i int) change.Block {
+	start := uint32(0)
+	if i > 0 {
+		start = f.ends[i-1] &^ decided
+	}
+	return f.changes[start : f.ends[i]&^decided]
+}
+
+// thin gives up the changes of the parts that are decided.
+func (f *Frame) thin() {
+	var kept change.Block
+	ends := make([]uint32, len(f.ends))
+	for i, end := range f.ends {
+		if end&decided == 0 {
+			kept = append(kept, f.part(i)...)
+		}
+		ends[i] = uint32(len(kept)) | end&decided
+	}
+	f.ends, f.changes = ends, kept
+}
+
+// A queue has frames in the order in which they came.
+type queue struct {
+	frames list.List
+	bytes  int
+}
+
+func (q *queue) push(f *Frame) {
+	f.queue, f.place, q.bytes = q, q.frames.PushBack(f), q.bytes+f.Bytes()
+}
+
+func (q *queue) remove(f *Frame) {
+	q.frames.Remove(f.place)
+	q.bytes -= f.Bytes()
+}
+
+func (q *queue) oldest() *Frame { return q.frames.Front().Value.(*Frame) }
+
 // parts holds the frames that have a part without a decision. Serials are dense, so it needs no entry for each part.
 type parts struct {
 	sources map[source]*[]slot // Each in order of serial.
-	byAge   *list.List
-	bytes   int
+	// The thinned frames are older than the whole ones.
+	whole, thinned *queue
 	// shed has, for each store, the last part that was given up for want of memory.
 	shed map[uint64]sequence.Serial
 }
@@ -86,7 +129,7 @@ func search(slots []slot, serial uint64) int {
 }
 
 func newParts() parts {
-	return parts{sources: map[source]*[]slot{}, byAge: list.New(), shed: map[uint64]sequence.Serial{}}
+	return parts{sources: map[source]*[]slot{}, whole: new(queue), thinned: new(queue), shed: map[uint64]sequence.Serial{}}
 }
 
 // add leaves out a frame that does not follow its source's last, as from a stream that has been replaced.
@@ -98,17 +141,22 @@ func (p *parts) add(f *Frame, now timestamp.TS) {
 	} else if f.first < (*frames)[len(*frames)-1].next {
 		return
 	}
-	*frames, p.bytes = append(*frames, slot{f.next(), f}), p.bytes+f.Bytes()
-	f.heardAt, f.place = now, p.byAge.PushBack(f)
+	*frames, f.heardAt = append(*frames, slot{f.next(), f}), now
+	p.whole.push(f)
 }
 
+func (p *parts) bytes() int { return p.whole.bytes + p.thinned.bytes }
+
+// find returns the frame of a part that has no decision yet.
 func (p *parts) find(o sequence.Serial) *Frame {
 	frames := p.sources[source{o.Store, o.Incarnation}]
 	if frames == nil {
 		return nil
 	}
-	if i := search(*frames, o.Number); i < len(*frames) && (*frames)[i].frame.first <= o.Number {
-		return (*frames)[i].frame
+	if i := search(*frames, o.Number); i < len(*frames) {
+		if f := (*frames)[i].frame; f.first <= o.Number && f.ends[o.Number-f.first]&decided == 0 {
+			return f
+		}
 	}
 	return nil
 }
@@ -121,14 +169,12 @@ func (p *parts) take(o sequence.Serial) (changes change.Block, found bool) {
 	if f == nil {
 		return nil, false
 	}
-	i, start := o.Number-f.first, uint32(0)
-	if i > 0 {
-		start = f.ends[i-1]
-	}
+	i := int(o.Number - f.first)
+	f.ends[i] |= decided
 	if f.undecided--; f.undecided == 0 {
 		p.drop(f)
 	}
-	return f.changes[start:f.ends[i]], true
+	return f.part(i), true
 }
 
 func (p *parts) drop(f *Frame) {
@@ -137,16 +183,24 @@ func (p *parts) drop(f *Frame) {
 	if *frames = slices.Delete(*frames, i, i+1); len(*frames) == 0 {
 		delete(p.sources, f.source)
 	}
-	p.byAge.Remove(f.place)
-	p.bytes -= f.Bytes()
+	f.queue.remove(f)
 }
 
-func (p *parts) oldest() *Frame { return p.byAge.Front().Value.(*Frame) }
-
-func (p *parts) shedOldest() {
-	f := p.oldest()
-	p.shed[f.source.store] = sequence.Serial{Store: f.source.store, Incarnation: f.source.incarnation, Number: f.next() - 1}
-	p.drop(f)
+// keepWithin frees memory. Under stress nearly every frame has one slow part, and to lose one that is stamped after all
+// stops the join. So the older frames first give up what they no longer need.
+func (p *parts) keepWithin(maxBytes int) {
+	for p.bytes() > maxBytes {
+		if p.thinned.bytes <= maxBytes/2 {
+			f := p.whole.oldest()
+			p.whole.remove(f)
+			f.thin()
+			p.thinned.push(f)
+			continue
+		}
+		f := p.thinned.oldest()
+		p.shed[f.source.store] = sequence.Serial{Store: f.source.store, Incarnation: f.source.incarnation, Number: f.next() - 1}
+		p.drop(f)
+	}
 }
 
 func (p *parts) wasShed(o sequence.Serial) bool {
@@ -155,7 +209,9 @@ func (p *parts) wasShed(o sequence.Serial) bool {
 }
 
 func (p *parts) expire(now timestamp.TS) {
-	for p.byAge.Len() > 0 && p.oldest().heardAt.Add(partLife) < now {
-		p.drop(p.oldest())
+	for _, q := range []*queue{p.thinned, p.whole} {
+		for q.frames.Len() > 0 && q.oldest().heardAt.Add(partLife) < now {
+			p.drop(q.oldest())
+		}
 	}
 }

@@ -233,3 +233,10 @@ func (w *world) work() {
 		w.resolve(r)
 	}
 }
+
+// setFrontier sets that of all ranges.
+func (w *world) setFrontier(to timestamp.TS) {
+	for _, r := range w.ranges {
+		r.frontier = to
+	}
+}

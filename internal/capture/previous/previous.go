@@ -6,7 +6,8 @@
 // the change replaced. It is a delete if there was none. The log may lack any record:
 // stores send none for what they catch up on, and both ends leave out what they have no
 // room for. A reader matches records by timestamp and key, so it never takes a wrong
-// value, and asks the stores itself for one that it does not find.
+// value, and asks the stores itself for one that it does not find. A [Scanner] gets such records
+// from the stores' history, for a feed that is far behind.
 package previous
 
 import (

@@ -39,21 +39,27 @@ func (r *Reader) Close() {
 // Take returns the previous values of the first few changes, with nil where there
 // was none. They last until the next call. It returns no values if the log lacks
 // that of the first change, or if ctx ends. Changes must come in the feed's order.
-func (r *Reader) Take(ctx context.Context, changes []change.Record) (values [][]byte) {
+func (r *Reader) Take(ctx context.Context, changes []change.Record) [][]byte {
+	return match(changes, &r.rest, func(ts timestamp.TS) bool { return r.read(ctx, ts) })
+}
+
+// match takes the values of the first few changes from rest, and drops those of earlier ones. While it has
+// found none and rest is empty, it calls refill with the first change's timestamp, until that reports false.
+func match(changes []change.Record, rest *change.Block, refill func(timestamp.TS) bool) (values [][]byte) {
 	for len(values) < len(changes) {
 		wanted := changes[len(values)]
-		if len(r.rest) == 0 {
-			if len(values) > 0 || !r.read(ctx, wanted.TS()) {
+		if len(*rest) == 0 {
+			if len(values) > 0 || !refill(wanted.TS()) {
 				break
 			}
 			continue
 		}
-		kept, rest := r.rest.Cut()
+		kept, later := rest.Cut()
 		order := change.Compare(kept, wanted)
 		if order > 0 {
 			break
 		}
-		r.rest = rest
+		*rest = later
 		if c := kept.Change(); order == 0 && c.Delete {
 			values = append(values, nil)
 		} else if order == 0 {

@@ -30,6 +30,8 @@ type gatherer struct {
 	held *cursor.Batch // Read, but left for the next call.
 	wide bool
 	owns bool // The last batch is not in the cursor's memory.
+	// unfinished says that time ran out while it joined what had come during a wait for control.
+	unfinished bool
 	// given is the bytes of the batches so far.
 	given int
 	// release ends the charge for held.
@@ -46,13 +48,15 @@ func (g *gatherer) join(ctx context.Context) (cursor.Batch, error) {
 	g.narrow()
 	g.owns = false
 	joined, err := g.first(ctx)
-	if err != nil || !g.feed.awaitedControl && (len(joined.Changes) == 0 || !g.feed.askedStores) {
+	afterWait := g.feed.awaitedControl || g.unfinished
+	if err != nil || !afterWait && (len(joined.Changes) == 0 || !g.feed.askedStores) {
 		return joined, err
 	}
 	// With a context that has ended, a cursor returns only what it has ready.
 	ready, cancel := context.WithCancel(ctx)
 	cancel()
-	for began := time.Now(); g.hasRoom(len(joined.Changes)) && time.Since(began) < maxGatherTime; g.owns = true {
+	began := time.Now()
+	for ; g.hasRoom(len(joined.Changes)) && time.Since(began) < maxGatherTime; g.owns = true {
 		if size := g.wideBytes() + cursor.MaxBatchBytes; g.wide && (!g.owns || cap(joined.Changes) < size) {
 			joined.Changes = append(make([]byte, 0, size), joined.Changes...)
 		} else if !g.owns {
@@ -68,6 +72,7 @@ func (g *gatherer) join(ctx context.Context) (cursor.Batch, error) {
 		}
 		joined = cursor.Batch{Changes: append(joined.Changes, next.Changes...), Checkpoint: next.Checkpoint, Sum: joined.Sum.Plus(next.Sum)}
 	}
+	g.unfinished = afterWait && time.Since(began) >= maxGatherTime
 	return joined, nil
 }
 

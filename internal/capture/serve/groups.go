@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 
@@ -128,7 +129,7 @@ func (s *Server) postReport(w http.ResponseWriter, r *http.Request) error {
 	}
 	q.Require("worker")
 	if worker, _ := q.String("worker"); worker != "" {
-		report.Worker = xxhash.Sum64String(worker) | 1
+		report.Worker, report.Ticket = xxhash.Sum64String(worker)|1, rand.Uint64()|1
 	}
 	epoch, _ := q.Timestamp("epoch")
 	done, _ := q.Timestamp("done")

@@ -108,7 +108,7 @@ type grpcWire struct {
 }
 
 func (w grpcWire) begin(r *request, history string) error {
-	return w.stream.Send(&pb.FeedBatch{From: new(uint64(r.From)), History: history, NewConsumer: r.newConsumer, Snapshot: r.snapshot, LostRanges: r.lostRanges})
+	return w.stream.Send(&pb.FeedBatch{From: new(uint64(r.From)), History: history, NewConsumer: r.newConsumer, Snapshot: r.snapshot, LostRanges: r.lostRanges, Warning: r.warning})
 }
 
 func (w grpcWire) send(b client.Batch) error {

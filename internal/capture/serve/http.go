@@ -139,6 +139,7 @@ func (h *httpWire) begin(r *request, history string) error {
 	h.w.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise keep the lines until a buffer is full.
 	h.w.Header().Set("Rangefeed-From", r.From.String())
 	h.w.Header().Set("Rangefeed-History", history)
+	httpapi.Warn(h.w, r.warning)
 	if r.newConsumer {
 		h.w.Header().Set("Rangefeed-New-Consumer", "true")
 	}
@@ -192,7 +193,7 @@ func (s *Server) getAudit(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	sum, err := s.audit(r.Context(), &req)
-	if err == nil {
+	if httpapi.Warn(w, req.warning); err == nil {
 		httpapi.WriteJSON(w, adminapi.Audit{Count: sum.Count, Digest: fmt.Sprintf("%016x", sum.Digest)})
 	}
 	return refusal(discreet(r.Context(), err))

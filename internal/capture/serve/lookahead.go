@@ -38,7 +38,7 @@ func (l *lookahead) Next(ctx context.Context) (cursor.Batch, error) {
 		}
 		l.current = l.begin(b)
 	}
-	if l.wide {
+	if l.wide && l.feed.askedStores {
 		// With a context that has ended, a cursor returns only what it has ready. It repeats an error that is final.
 		ready, cancel := context.WithCancel(ctx)
 		cancel()

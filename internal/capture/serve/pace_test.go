@@ -206,21 +206,17 @@ func (c distantControl) Horizon(ctx context.Context) (client.Timestamp, error) {
 func TestAFeedThatWaitsForEachLeaseSendsAllThatIsReadyUnderIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	w.maxBatch = 1
+	w.maxBatch, w.stallsAt = 1, 10
 	const commits = 500
 	var last client.Timestamp
 	for range commits {
 		last = w.commit(put("k", "v"))
 	}
 	feed := w.start(unsharded, func(cfg *serve.Config) { cfg.Control = distantControl{w} }).feed("from=0&until=%s", last)
-	for changes, waits := 0, 0; changes < commits; {
-		began := time.Now()
-		// Many checkpoints may pass under one answer, if their changes were committed before its question.
-		if changes += feed.await("checkpoint").Count; time.Since(began) > timeline.Lease/2 {
-			waits++
-		}
-		if waits > commits/10 {
-			t.Fatalf("%d changes have taken %d checkpoints that waited for control", changes, waits)
+	for changes, checkpoints := 0, 0; changes < commits; {
+		changes += feed.await("checkpoint").Count
+		if checkpoints++; checkpoints > commits/10 {
+			t.Fatalf("%d changes have taken %d checkpoints, each of which waits for control", changes, checkpoints)
 		}
 	}
 }

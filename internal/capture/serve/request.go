@@ -52,6 +52,8 @@ type request struct {
 	forEvidence bool
 	// newConsumer says that the consumer has acknowledged nothing. It is set by admit.
 	newConsumer bool
+	// warning names a part of the request that has no effect. It too is set by admit.
+	warning string
 	// lostRanges says that From lies before a loss of ranges. It is set by settleHistory.
 	lostRanges bool
 	// headOnly asks how a feed would begin, and so must create no consumer.
@@ -320,9 +322,5 @@ func (s *Server) nowAtLeast(ctx context.Context, ts timestamp.TS) (timestamp.TS,
 	return s.cfg.Control.Timestamp(ctx)
 }
 
-// spansShards reports whether r has keys beyond the node's shard. All keys of
-// partition i/n are in shard j/m only if m divides n and i leaves j.
-func (s *Server) spansShards(r *request) bool {
-	p, shard := r.Partition, s.cfg.Shard
-	return max(p.Of, 1)%shard.Of != 0 || p.Index%shard.Of != shard.Index
-}
+// spansShards reports whether r has keys beyond the node's shard.
+func (s *Server) spansShards(r *request) bool { return !s.cfg.Shard.Covers(r.Partition) }

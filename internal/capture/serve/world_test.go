@@ -43,6 +43,8 @@ type world struct {
 	listen    string
 	minBatch  int // Changes, if there are as many.
 	maxBatch  int // The most changes in a batch, or 0 for forty.
+	// A cursor stalls for a moment after so many of the history's changes, unless that is zero.
+	stallsAt int
 
 	mu          sync.Mutex
 	history     []change.Record
@@ -382,7 +384,7 @@ func (f *front) checkpoint(keys span.Set) timestamp.TS {
 
 func (f *front) Open(req cursor.Request) cursor.Cursor {
 	f.cursors.Add(1)
-	return &sliceCursor{front: f, req: req, at: req.From}
+	return &sliceCursor{front: f, req: req, at: req.From, latest: map[string]change.Change{}}
 }
 
 // A sliceCursor cuts batches and checkpoints at random, as two nodes differ.
@@ -392,6 +394,18 @@ type sliceCursor struct {
 	at   timestamp.TS
 	next int             // In history.
 	sent []change.Record // Above at.
+	// latest has each key's last change before next, if the request is for previous values.
+	latest map[string]change.Change
+}
+
+// pass returns what the request wants of the next change in the history.
+func (c *sliceCursor) pass(r change.Record) change.Record {
+	if !c.req.Previous {
+		return r
+	}
+	old, had := c.latest[string(r.Key())]
+	c.latest[string(r.Key())] = r.Change()
+	return change.Block{}.Append(change.Change{TS: r.TS(), Key: r.Key(), Value: old.Value, Delete: !had || old.Delete}).First()
 }
 
 func (c *sliceCursor) Next(ctx context.Context) (cursor.Batch, error) {
@@ -400,6 +414,9 @@ func (c *sliceCursor) Next(ctx context.Context) (cursor.Batch, error) {
 			return cursor.Batch{}, &timestamp.TooOldError{TS: c.at, Horizon: err.Horizon}
 		}
 		b, idle := c.read()
+		if c.stallsAt > 0 && c.next == c.stallsAt {
+			time.Sleep(50 * time.Millisecond)
+		}
 		if idle || len(b.Changes) == 0 {
 			time.Sleep(2 * time.Millisecond)
 		}
@@ -422,7 +439,7 @@ func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for room := max(1+c.random.IntN(cmp.Or(c.maxBatch, 40)), c.minBatch); room > 0 && c.next < len(c.history) && c.history[c.next].TS() <= limit; c.next++ {
-		if r := c.history[c.next]; r.TS() > c.at && c.req.Keys.Contains(r.Key()) && c.req.Partition.Contains(r.Key()) && c.shard.Contains(r.Key()) {
+		if r := c.pass(c.history[c.next]); r.TS() > c.at && c.req.Keys.Contains(r.Key()) && c.req.Partition.Contains(r.Key()) && c.shard.Contains(r.Key()) {
 			b.Changes, c.sent = b.Changes.AppendRecord(r), append(c.sent, r)
 			room--
 		}

@@ -16,6 +16,7 @@ import (
 // A consumer group is a hold with slots. The hold's timestamp is that of the slot which is furthest behind.
 //
 //   - A slot has one owner at most. It becomes free only when that yields, leaves or is dropped.
+//   - An epoch is told to one worker only, even if several have the same id.
 //   - A report counts only under its worker's present epoch.
 //   - An epoch is above every earlier one of the group, and of any group that had its name before.
 //   - A worker is dropped only well after its lease has ended.
@@ -54,7 +55,7 @@ func Report(r *pb.HorizonRecord, req *pb.ReportToGroupRequest, now timestamp.TS)
 }
 
 func (g group) report(report *pb.GroupReport, now timestamp.TS) *pb.GroupAssignment {
-	w := g.find(report.Worker)
+	w := g.find(report)
 	// Any other report is late, or the answer to the last was lost. It still shows that the worker lives, since its answer renews the lease.
 	current := w != nil && w.Epoch == report.Epoch
 	leaves, yields := w != nil && report.Leave, current && report.Yield
@@ -72,11 +73,11 @@ func (g group) report(report *pb.GroupReport, now timestamp.TS) *pb.GroupAssignm
 	case w == nil && len(g.Workers) >= maxWorkers:
 		// It asks again. The others may have died, as when all are restarted, so time has had to pass.
 	case w == nil:
-		w = &worker{Id: report.Worker, Heard: uint64(now), WantsAll: report.WantsAll && report.CrewSize > 0}
+		w = &worker{Id: report.Worker, Ticket: report.Ticket, Heard: uint64(now), WantsAll: report.WantsAll && report.CrewSize > 0}
 		g.Workers = append(g.Workers, w)
-		g.reassign(w, now)
+		g.reassign(w, report, now)
 	case yields:
-		g.reassign(w, now)
+		g.reassign(w, report, now)
 	}
 	return g.assignment(w, report.KeyPart)
 }
@@ -149,9 +150,12 @@ type group struct {
 	*pb.GroupRecord
 }
 
-func (g group) find(id uint64) *worker {
-	if i := slices.IndexFunc(g.Workers, func(w *worker) bool { return w.Id == id }); i >= 0 {
-		return g.Workers[i]
+// find returns the worker that has made a report. An id alone proves that only if there are no tickets, since another may have chosen it too.
+func (g group) find(report *pb.GroupReport) *worker {
+	for _, w := range g.Workers {
+		if w.Id == report.Worker && (w.Ticket == report.Ticket || report.Epoch != 0 && (report.Epoch == w.Epoch || report.Epoch == w.LastEpoch)) {
+			return w
+		}
 	}
 	return nil
 }
@@ -222,9 +226,9 @@ func (g group) due(w *worker) uint64 {
 	return slots
 }
 
-func (g group) reassign(w *worker, now timestamp.TS) {
+func (g group) reassign(w *worker, report *pb.GroupReport, now timestamp.TS) {
 	g.Epoch = max(g.Epoch+1, uint64(now))
-	w.Slots, w.Epoch = g.due(w), g.Epoch
+	w.Slots, w.Epoch, w.LastEpoch = g.due(w), g.Epoch, report.Epoch
 }
 
 func (g group) assignment(w *worker, part *pb.KeyPart) *pb.GroupAssignment {

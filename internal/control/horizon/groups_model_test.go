@@ -15,7 +15,8 @@ import (
 )
 
 // The model runs the real Report against workers that follow the clients' rules. Reports and answers are lost, repeated and
-// late. Workers join, leave, die and pause, and control goes away and its clock leaps. Every slot has a change at every timestamp.
+// late. Half of the workers report over HTTP, and all of those have chosen one id. Workers join, leave, die and pause,
+// and control goes away and its clock leaps. Every slot has a change at every timestamp.
 
 type plantedBug string
 
@@ -33,6 +34,8 @@ const (
 	reusesEpochs          plantedBug = "control's epochs do not rise"
 	holdsHighestSlot      plantedBug = "the group's checkpoint is that of its foremost slot"
 	neverAsksForAYield    plantedBug = "control never asks a worker to yield"
+	trustsChosenIDs       plantedBug = "control takes two reports with one id for one worker's"
+	chosenID                         = 1
 	modelStep                        = 50 * time.Millisecond
 	modelStart                       = timestamp.TS(1 << 50)
 	stormSteps, calmSteps            = 1200, 300
@@ -99,6 +102,9 @@ func (m *model) post(msg message) {
 
 func (m *model) control(msg message) error {
 	report, now := proto.CloneOf(msg.report), m.now()
+	if m.bug == trustsChosenIDs {
+		report.Ticket = 0
+	}
 	if g := Find(m.record, "g").GetGroup(); g != nil {
 		for _, w := range g.Workers {
 			if m.bug == ignoresEpoch && w.Id == report.Worker && report.Epoch != 0 {
@@ -155,6 +161,9 @@ func (m *model) work(w *modelWorker) error {
 		m.reports++
 		w.awaited, w.nextReport = m.reports, m.real+pb.GroupReportEvery
 		report := &pb.GroupReport{Group: "g", Worker: w.id, Epoch: w.held.GetEpoch(), Done: w.done, Yield: w.yielded, Leave: w.leaving}
+		if w.id == chosenID {
+			report.Ticket = m.rng.Uint64() | 1
+		}
 		if m.bug == reportsUnfinished {
 			report.Done = w.given
 		}
@@ -194,7 +203,7 @@ func (m *model) work(w *modelWorker) error {
 
 func (m *model) disturb() {
 	if len(m.workers) == 0 || len(m.workers) < 6 && m.chance(60) {
-		m.workers = append(m.workers, &modelWorker{id: m.rng.Uint64() | 1})
+		m.workers = append(m.workers, &modelWorker{id: max(chosenID, m.rng.Uint64()*uint64(m.rng.IntN(2)))})
 	}
 	switch i := m.rng.IntN(len(m.workers)); {
 	case m.chance(250):
@@ -264,7 +273,7 @@ func TestTheModelOfAGroupCatchesEachPlantedBug(t *testing.T) {
 	t.Parallel()
 	for _, bug := range []plantedBug{
 		readsOnAfterYield, ignoresLease, leaseFromAnswer, keepsOldDone, reportsUnfinished, skipsRows,
-		ignoresEpoch, dropsEarly, countsSilence, reusesEpochs, holdsHighestSlot, neverAsksForAYield,
+		ignoresEpoch, dropsEarly, countsSilence, reusesEpochs, holdsHighestSlot, neverAsksForAYield, trustsChosenIDs,
 	} {
 		var err error
 		for seed := uint64(0); seed < modelSeeds && err == nil; seed++ {

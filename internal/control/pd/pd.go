@@ -63,7 +63,9 @@ type Config struct {
 	Serving func() error
 	// AwaitColdStart returns nil once writers may have timestamps, or why not when its context or its patience ends.
 	AwaitColdStart func(ctx context.Context, patience time.Duration) error
-	Log            *slog.Logger
+	// AdmitEarlierWriter comes before an earlier release's Go client learns where a key is. An error has it ask again.
+	AdmitEarlierWriter func(context.Context) error
+	Log                *slog.Logger
 }
 
 type server struct {

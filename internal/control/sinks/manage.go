@@ -75,7 +75,7 @@ func Define(r *pb.SinkRecords, reports *pb.SinksRecord, req *pb.AttendSinkReques
 		next.Tables, next.Columns = nil, nil
 	}
 	edit(r, req.Run.Name, func(s *pb.SinkRecord) {
-		if size+proto.Size(next) > maxDefinitionBytes {
+		if s.OrdersFrom = min(req.OrdersFrom, uint64(now)); size+proto.Size(next) > maxDefinitionBytes {
 			s.Definition = nil
 		} else if !proto.Equal(s.Definition, next) {
 			s.Definition, s.Revision, s.Defined = next, s.Revision+1, uint64(now)
@@ -102,7 +102,9 @@ func Manage(r *pb.SinkRecords, reports *pb.SinksRecord, req *pb.ManageSinksReque
 		return orderReload(r, reports, req.Name, req.Reload, now)
 	case pb.ManageSinksRequest_ORDER_FORGET:
 		edit(r, req.Name, forgetReloads)
-		edit(r, req.Name, func(s *pb.SinkRecord) { s.Paused, s.Definition, s.Revision, s.Defined = 0, nil, 0, 0 })
+		edit(r, req.Name, func(s *pb.SinkRecord) {
+			s.Paused, s.Definition, s.Revision, s.Defined, s.OrdersFrom = 0, nil, 0, 0, uint64(now)
+		})
 	}
 	return nil
 }

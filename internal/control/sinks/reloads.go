@@ -25,6 +25,11 @@ func Reloads(r *pb.SinkRecords, consumer string) []*pb.SinkReload {
 	return findRecord(r, consumer).GetReloads()
 }
 
+// presentReloads leaves out those of an earlier destination under the sink's name.
+func presentReloads(s *pb.SinkRecord) []*pb.SinkReload {
+	return slices.DeleteFunc(slices.Clone(s.GetReloads()), func(o *pb.SinkReload) bool { return o.Ordered <= s.OrdersFrom })
+}
+
 // orderReload takes an admin's order.
 func orderReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.SinkReload, now timestamp.TS) error {
 	earlier := Reloads(r, name)
@@ -33,7 +38,7 @@ func orderReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.
 		return fmt.Errorf("there is no sink named %q; `rangefeed sink list` shows those that there are", name)
 	case len(tables) > 0 && tables[o.Table] == "":
 		return fmt.Errorf("the sink has no table %q; `rangefeed sink show %s` lists its tables", o.Table, name)
-	case slices.ContainsFunc(earlier, func(e *pb.SinkReload) bool { return e.Table == o.Table && e.Retire }):
+	case slices.ContainsFunc(presentReloads(findRecord(r, name)), func(e *pb.SinkReload) bool { return e.Table == o.Table && e.Retire }):
 		if o.Retire {
 			return nil
 		}
@@ -46,7 +51,7 @@ func orderReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.
 	return addReload(r, reports, name, order)
 }
 
-// addReload makes room by forgetting the orders of deleted sinks, and then this sink's oldest that a later one of their table follows.
+// addReload makes room by forgetting the orders of deleted sinks, and then some of this sink's.
 func addReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.SinkReload) error {
 	own := append(slices.Clone(Reloads(r, name)), o)
 	slices.SortFunc(own, func(a, b *pb.SinkReload) int { return cmp.Compare(a.Ordered, b.Ordered) })
@@ -60,13 +65,11 @@ func addReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.Si
 		}
 	}
 	for len(own) > maxReloads || living+size(own) > maxReloadBytes {
-		i := slices.IndexFunc(own, func(old *pb.SinkReload) bool {
-			return old != o && slices.ContainsFunc(own, func(later *pb.SinkReload) bool { return later.Table == old.Table && later.Ordered > old.Ordered })
-		})
-		if i < 0 {
-			return fmt.Errorf("%w: it keeps %d KiB of orders to reload; `rangefeed sink delete` frees those of a sink", pb.ErrRecordFull, maxReloadBytes>>10)
+		var forgot bool
+		if own, forgot = forgetOneReload(own, o, max(familySize(reports, name), 1)); !forgot {
+			return fmt.Errorf("%w: it keeps %d orders to reload for each sink, and %d KiB for all; let the sink finish those that it has, or reload the whole table, "+
+				"or free the orders of another sink with `rangefeed sink delete`", pb.ErrRecordFull, maxReloads, maxReloadBytes>>10)
 		}
-		own = slices.Delete(own, i, i+1)
 	}
 	for _, other := range slices.Clone(r.Sinks) {
 		if living+deleted+size(own) > maxReloadBytes && !isReported(reports, other.Name) {
@@ -75,6 +78,38 @@ func addReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.Si
 	}
 	edit(r, name, func(s *pb.SinkRecord) { s.Reloads = own })
 	return nil
+}
+
+// forgetOneReload never forgets an order that is still to be carried out. Mends go first, since a restored ledger must repeat
+// the others. One that has been billed leaves its mark on the next, so that a ledger from before it is refused.
+func forgetOneReload(all []*pb.SinkReload, added *pb.SinkReload, partitions int) (_ []*pb.SinkReload, forgot bool) {
+	next := func(i int, counts func(*pb.SinkReload) bool) int {
+		return slices.IndexFunc(all, func(later *pb.SinkReload) bool {
+			return later.Table == all[i].Table && later.Ordered > all[i].Ordered && counts(later)
+		})
+	}
+	var mendsWait bool
+	for _, wantsMend := range []bool{true, false} {
+		for i, o := range all {
+			if isMend := o.At == 0 && o.Rules == nil && !o.Retire; o == added || isMend != wantsMend || !isMend && mendsWait {
+				continue
+			}
+			if o.At != 0 {
+				if heir := next(i, func(later *pb.SinkReload) bool { return later.At != 0 }); heir >= 0 {
+					all[heir] = proto.CloneOf(all[heir]) // The caller may yet fail.
+					all[heir].Follows = max(all[heir].Follows, o.Ordered)
+					return slices.Delete(all, i, i+1), true
+				}
+				continue
+			}
+			done := len(o.FinishedBy) >= partitions
+			if next(i, func(later *pb.SinkReload) bool { return done || later.Covers(o) }) >= 0 {
+				return slices.Delete(all, i, i+1), true
+			}
+			mendsWait = mendsWait || wantsMend && !done
+		}
+	}
+	return all, false
 }
 
 // NoteReloads takes what a sink's latest owner says of its orders. An order's time is never replaced. One that
@@ -93,7 +128,9 @@ func NoteReloads(r *pb.SinkRecords, reports *pb.SinksRecord, req *pb.AttendSinkR
 			if i := slices.IndexFunc(s.Reloads, isSame); i >= 0 {
 				o := s.Reloads[i]
 				all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.FinishedBy, said.FinishedBy))))
-				o.At, o.FinishedBy = cmp.Or(o.At, said.At), all[:min(len(all), maxFinishers)]
+				if o.FinishedBy = all[:min(len(all), maxFinishers)]; o.At == 0 {
+					o.At, o.Fingerprint = said.At, fmt.Sprintf("%.16s", said.Fingerprint)
+				}
 			}
 		})
 	}
@@ -105,7 +142,7 @@ func forgetReloads(s *pb.SinkRecord) {
 }
 
 func describeReloads(s *pb.SinkRecord) (all []adminapi.SinkReload) {
-	for _, o := range s.GetReloads() {
+	for _, o := range presentReloads(s) {
 		all = append(all, adminapi.SinkReloadOf(o))
 	}
 	return all

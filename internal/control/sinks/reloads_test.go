@@ -42,3 +42,45 @@ func TestAnOrderKeepsItsFirstTimeAndOutlastsADeletion(t *testing.T) {
 		t.Errorf("the orders are %v", all)
 	}
 }
+
+func TestAFullRecordForgetsFinishedMendsFirstAndBilledOrdersNeverInSilence(t *testing.T) {
+	t.Parallel()
+	r, reports := &pb.SinkRecords{}, &pb.SinksRecord{}
+	run := &pb.SinkRun{Name: "billing", Destination: "here", Started: 5}
+	if err := Record(reports, &pb.SinkReport{Name: run.Name, Destination: run.Destination, Started: run.Started, Process: "p"}, 99); err != nil {
+		t.Fatal(err)
+	}
+	order := func(o *pb.SinkReload, outcome *pb.SinkReload) error {
+		o.Table = "invoices"
+		err := Manage(r, reports, &pb.ManageSinksRequest{Name: run.Name, Order: pb.ManageSinksRequest_ORDER_RELOAD, Reload: o}, 100)
+		if all := Reloads(r, run.Name); err == nil && outcome != nil {
+			outcome.Ordered = all[len(all)-1].Ordered
+			NoteReloads(r, reports, &pb.AttendSinkRequest{Run: run, Reloads: []*pb.SinkReload{outcome}})
+		}
+		return err
+	}
+	repeat := func(times int, o, outcome *pb.SinkReload) {
+		t.Helper()
+		for range times {
+			if err := order(o, outcome); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	rules, billed := &pb.SinkReload{Rules: new("omit value.phone")}, &pb.SinkReload{At: 7, FinishedBy: []uint32{0}}
+	mend := &pb.SinkReload{Prefix: []byte("invoice/1")}
+	repeat(2, rules, billed)
+	repeat(2*maxReloads, mend, &pb.SinkReload{FinishedBy: []uint32{0}})
+	repeat(maxReloads-2, mend, nil)
+	if order(mend, nil) == nil {
+		t.Error("a mend that is still to be done has been forgotten, or a billed order in its place")
+	}
+	repeat(1, &pb.SinkReload{}, nil) // The whole table, as the refusal advises.
+	if all := Reloads(r, run.Name); all[0].Ordered != 100 || all[1].Ordered != 101 {
+		t.Fatalf("mends have pushed billed orders out: %v", all[:2])
+	}
+	repeat(maxReloads+1, rules, billed)
+	if all := Reloads(r, run.Name); len(all) != maxReloads || all[0].Follows != all[0].Ordered-1 {
+		t.Errorf("the first of %d orders is %v", len(all), all[0])
+	}
+}

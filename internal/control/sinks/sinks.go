@@ -94,6 +94,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	// A sink that a supervisor restarts knows nothing of the error that ended
 	// it, so the last error stays until there is another.
 	entry := &pb.SinkEntry{Report: proto.CloneOf(report), Heard: uint64(now), ErrorAt: old.GetErrorAt(), DeadLetterAt: old.GetDeadLetterAt()}
+	entry.WayFor, entry.WayUntil = old.GetWayFor(), old.GetWayUntil()
 	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), last.GetError()
 	entry.Report.Activity = fmt.Sprintf("%.*s", maxActivityRunes, strings.Map(asciiOnly, report.Activity))
 	entry.Report.Destination = cmp.Or(report.Destination, last.GetDestination())

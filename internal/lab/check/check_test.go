@@ -187,6 +187,18 @@ var badHistories = []struct {
 	{"refusal-never-gaps", "the horizon falls", func(x *h.History) { x.Horizons[1].TS = 29 }},
 	{"refusal-never-gaps", "the horizon passes the retention unforced", func(x *h.History) { x.Collections[0].Force = false }},
 	{"refusal-never-gaps", "a refused collection takes effect", func(x *h.History) { x.Collections[0].OK, x.Collections[0].Refused = false, true }},
+	{"refusal-never-gaps", "other keys are served below a narrow refusal, though no consumer holds them apart", refusedNarrowly(h.Span{}, h.Prefix("k"))},
+	{"refusal-never-gaps", "other keys are served below a narrow refusal of keys that the consumer reads too", refusedNarrowly(h.Span{End: "l"}, h.Prefix("k"))},
+	{"refusal-never-gaps", "the same keys are served below a narrow refusal", refusedNarrowly(h.Prefix("k"), h.Prefix("bank/"))},
+	{"refusal-never-gaps", "all keys are served below a narrow refusal", refusedNarrowly(h.Prefix("k"), h.Span{})},
+	{"refusal-never-gaps", "the horizon of all keys is shown below a narrow refusal", func(x *h.History) {
+		refusedNarrowly(h.Span{}, h.Prefix("k"))(x)
+		x.Audits, x.Horizons = nil, good().Horizons
+	}},
+	{"refusal-never-gaps", "a narrow refusal passes a hold of its keys", func(x *h.History) {
+		refusedNarrowly(h.Span{End: "l"}, h.Span{})(x)
+		x.Audits, x.Conns[refused].Horizon = nil, 41
+	}},
 	{"refusal-never-gaps", "the horizon passes a hold", func(x *h.History) { x.Retention, x.Horizons[1].TS = 0, 41 }},
 	{"recovers", "a lineage stays stuck", func(x *h.History) { x.Goals[0].Checkpoint = 51 }},
 	{"recovers", "a lineage never connects", func(x *h.History) { x.Goals[0].Lineage = "late" }},
@@ -334,6 +346,26 @@ func TestUnsettledTransactionsMayGoEitherWay(t *testing.T) {
 	report := Run(Options{}, hist)
 	if report.Err() != nil || report.Unsettled != 2 || report.Committed != 4 {
 		t.Fatal(report)
+	}
+}
+
+// refusedNarrowly has a reader of the bank refused with the unforced horizon 35. The named consumer
+// holds some keys, and an audit of some from 30 is answered afterwards.
+func refusedNarrowly(held, audited h.Span) func(*h.History) {
+	return func(x *h.History) {
+		x.Retention, x.Horizons, x.Audits = 0, x.Horizons[:1], x.Audits[:1]
+		x.Conns[refused].Span, x.Conns[refused].Horizon = h.Prefix("bank/"), 35
+		x.Conns[named].Span = held
+		a := &x.Audits[0]
+		a.Span, a.Until, a.Count, a.Digest = audited, 31, 0, 0
+	}
+}
+
+func TestAConsumersKeysMayBeServedBelowTheRefusalOfOthers(t *testing.T) {
+	hist := good()
+	refusedNarrowly(h.Prefix("k"), h.Prefix("k"))(hist)
+	if err := Run(Options{}, hist).Err(); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -155,10 +155,10 @@ func includes(outer, inner history.Filter) bool {
 	return !slices.ContainsFunc(inner.Prefixes[:], func(p history.Key) bool { return p != "" && !outer.Covers(history.Prefix(p)) })
 }
 
-// mayHoldOthers reports whether the horizon of some keys may differ from that of others, since a named consumer reads only part of them, or other keys.
+// mayHoldOthers reports whether other keys may have a lower horizon than the highest among f, since a named consumer does not read all of f.
 func (w *world) mayHoldOthers(f history.Filter) bool {
 	return slices.ContainsFunc(w.conns, func(c *conn) bool {
-		return c.Consumer != "" && (!includes(c.Filter, f) || !includes(f, c.Filter))
+		return c.Consumer != "" && !includes(c.Filter, f)
 	})
 }
 

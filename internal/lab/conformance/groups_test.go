@@ -64,7 +64,15 @@ func TestWorkersOverHTTPHandSlotsOverAtACheckpointAndCannotMoveEachOthers(t *tes
 	b = say("b&epoch=%d&yield=true", b.Epoch)
 	writeAll("second")
 	doneA, doneB := read(a), read(b)
-	say("b&epoch=%d&done=%d&yield=true", a.Epoch, doneB) // That is not its epoch.
+	stranger := say("b&epoch=%d&done=%d&yield=true", a.Epoch, doneB) // That is not its epoch.
+	twin := say("a")
+	for name, other := range map[string]assignment{"b": stranger, "a": twin} {
+		if len(other.Owns) != 0 || other.Epoch <= b.Epoch {
+			t.Fatalf("a second worker with the id %s got %+v, beside %+v and %+v", name, other, a, b)
+		}
+		say("%s&epoch=%d&leave=true", name, other.Epoch)
+	}
+	say("b&leave=true") // It may be a twin's.
 	say("a&epoch=%d&done=%d&leave=true", a.Epoch, doneA)
 	if len(a.Owns) != 32 || len(b.Owns) != 32 || checkpoint() != done {
 		t.Fatalf("the workers have %v and %v, and the group is at %d", a.Owns, b.Owns, checkpoint())

@@ -3,6 +3,8 @@ package conformance
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"slices"
@@ -11,7 +13,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // acceptingLosses returns the part of a query that accepts every loss which has been declared.
@@ -105,14 +106,19 @@ func (s *site) vouchesForNoDestination(owned client.Timestamp) {
 }
 
 func TestAnIDThatNamesNoLossIsNotDroppedInSilence(t *testing.T) {
-	if knownbug.Expected(t, "An id in `accept_loss` that names no loss is ignored in silence", "says nothing of the id") {
-		return
-	}
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.feed("").await("checkpoint")
 	now := s.now()
-	resp := s.request(s.capture, fmt.Sprintf("GET /v1/feed?from=%d&until=%d&accept_loss=misspelt", now, now), "")
-	if reply := string(must(httputil.DumpResponse(resp, true))); !strings.Contains(reply, "misspelt") {
-		t.Errorf("the reply, with %s, says nothing of the id", resp.Status)
+	for _, call := range []struct{ node, path string }{{s.capture, "feed"}, {s.capture, "audit"}, {s.ControlAddrs()[0], "audit"}} {
+		resp := s.request(call.node, fmt.Sprintf("GET /v1/%s?from=%d&until=%d&accept_loss=misspelt%%0A", call.path, now, now), "")
+		if reply := string(must(httputil.DumpResponse(resp, true))); resp.StatusCode != http.StatusOK || !strings.Contains(reply, `"misspelt\n"`) {
+			t.Errorf("the reply to %v, with %s, says nothing of the id", call, resp.Status)
+		}
+	}
+	var log strings.Builder
+	feed := must(client.New(client.Config{Addresses: s.CaptureAddrs(), AcceptLoss: []string{"", "misspelt"}, Log: slog.New(slog.NewTextHandler(&log, nil))}))
+	must(feed.Read(s.context(), client.Options{})).Close()
+	if s.must(feed.Close()); !strings.Contains(log.String(), "misspelt") {
+		t.Errorf("the Go client has logged %q", &log)
 	}
 }

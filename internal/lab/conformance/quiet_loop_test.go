@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -92,5 +93,27 @@ func TestALoopThatShowsNoCheckpointsAcknowledgesThemOnlyOnceItsCallerIsDone(t *t
 	loops["changes"](r, nil)
 	if at := must(feed.Consumer(ctx, "changes-never")).TS; at >= end {
 		t.Errorf("a look from %d has moved the name to %d", end, at)
+	}
+}
+
+// The loop's caller names the checkpoint before its item, which may still wait in a batch. The feed then goes on for longer than the hold.
+func TestALoopThatAcknowledgesTheReadersCheckpointNeverHasItsLastItemTakenAsDone(t *testing.T) {
+	const maxHold = 4 * time.Second
+	s := startSite(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--max-hold", maxHold.String()}}})
+	feed, ctx := must(client.New(client.Config{Addresses: s.CaptureAddrs()})), s.context()
+	defer feed.Close()
+	start := client.Timestamp(s.now())
+	s.commit("invoice/1", "due")
+	end := client.Timestamp(s.now()).Add(maxHold)
+	r := must(feed.Read(ctx, client.Options{Consumer: "batches", IfNew: client.BeginAfter(start), Until: &end}))
+	var last client.Timestamp
+	for c, err := range r.Changes(ctx) {
+		s.must(err)
+		s.must(feed.Ack(ctx, "batches", r.Checkpoint()))
+		last = c.TS
+	}
+	r.Close()
+	if at := must(feed.Consumer(ctx, "batches")).TS; at >= last {
+		t.Errorf("the name has moved to %d, past its item at %d", at, last)
 	}
 }

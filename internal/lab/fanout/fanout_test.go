@@ -105,9 +105,13 @@ type meter struct {
 	changes, bytes atomic.Int64
 	mu             sync.Mutex
 	lags           []time.Duration
+	also           func(client.Batch) // Is shown each batch, unless it is nil.
 }
 
 func (m *meter) note(b client.Batch) {
+	if m.also != nil {
+		m.also(b)
+	}
 	if b.Checkpoint != nil {
 		m.changes.Add(int64(b.Checkpoint.Count))
 	}

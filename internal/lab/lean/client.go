@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/committer"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/steps"
 	"github.com/rangefeed/rangefeed/internal/window"
 )
 
@@ -43,12 +46,14 @@ type Client struct {
 	ctx      context.Context //nolint:containedctx // Transactions outlive the calls that submit them, and end with the client.
 	stop     context.CancelFunc
 	closing  sync.Once
+	// lives end with ctx. Transactions are spread over them, since each context has a mutex for its children.
+	lives [256]context.Context
 
 	workers    sync.WaitGroup
 	open       atomic.Int64
-	idleMu     sync.Mutex
+	idling     steps.Queue // Its steps own idle.
 	idle       []chan job
-	callbacks  sync.Mutex
+	callbacks  steps.Queue
 	sequenced  atomic.Uint64
 	saturated  atomic.Int64
 	lateSecond atomic.Int64 // The last that was counted as saturated.
@@ -70,20 +75,25 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	c := &Client{db: db, patience: cmp.Or(cfg.Patience, 10*time.Second)}
 	c.ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
+	var stops [len(c.lives)]context.CancelFunc // They are never needed.
+	for i := range c.lives {
+		c.lives[i], stops[i] = context.WithCancel(c.ctx)
+	}
 	return c, nil
 }
 
 // Close ends the client. Open transactions are abandoned without a result.
 func (c *Client) Close() {
 	c.closing.Do(func() {
-		c.idleMu.Lock()
-		c.stop()
-		for _, worker := range c.idle {
-			close(worker)
-		}
-		c.idle = nil
-		c.idleMu.Unlock()
+		c.idling.Await(func() {
+			c.stop()
+			for _, worker := range c.idle {
+				close(worker)
+			}
+			c.idle = nil
+		})
 		c.workers.Wait()
+		c.callbacks.Await(func() {})
 		_ = c.db.Close() // Every outcome that will be reported has been.
 	})
 }
@@ -92,33 +102,37 @@ func (c *Client) Close() {
 func (c *Client) Submit(txns ...*Txn) {
 	c.open.Add(int64(len(txns)))
 	now := time.Now()
-	c.idleMu.Lock()
-	defer c.idleMu.Unlock()
-	for _, t := range txns {
-		if last := len(c.idle) - 1; last >= 0 {
-			c.idle[last] <- job{t, now}
-			c.idle = c.idle[:last]
-		} else if c.ctx.Err() == nil {
-			c.workers.Go(func() { c.work(job{t, now}) })
+	var idle []chan job
+	c.idling.Await(func() {
+		if c.ctx.Err() != nil {
+			txns = nil
+		}
+		staying := max(len(c.idle)-len(txns), 0)
+		c.idle, idle = c.idle[:staying], slices.Clone(c.idle[staying:])
+		c.workers.Add(len(txns) - len(idle))
+	})
+	for i, t := range txns {
+		if i < len(idle) {
+			idle[i] <- job{t, now}
+		} else {
+			go c.work(job{t, now})
 		}
 	}
 }
 
 func (c *Client) work(first job) {
-	// A context of its own spares the workers the mutex of one that they would all share.
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	jobs := make(chan job, 1)
-	for j, more := first, true; more; j, more = <-jobs {
-		c.finish(ctx, j)
-		c.idleMu.Lock()
-		stays := len(c.idle) < maxIdleWorkers && c.ctx.Err() == nil
-		if stays {
+	defer c.workers.Done()
+	life, jobs := c.lives[rand.N(len(c.lives))], make(chan job, 1)
+	rest := func() {
+		if len(c.idle) < maxIdleWorkers && c.ctx.Err() == nil {
 			c.idle = append(c.idle, jobs)
+		} else {
+			close(jobs)
 		}
-		if c.idleMu.Unlock(); !stays {
-			return
-		}
+	}
+	for j, more := first, true; more; j, more = <-jobs {
+		c.finish(life, j)
+		c.idling.Do(rest)
 	}
 }
 
@@ -127,10 +141,10 @@ func (c *Client) finish(ctx context.Context, j job) {
 		c.saturated.Add(1)
 	}
 	if r, known := c.run(ctx, j); known {
-		c.callbacks.Lock()
-		defer c.callbacks.Unlock()
-		j.Done(r)
-		c.open.Add(-1)
+		c.callbacks.Do(func() {
+			j.Done(r)
+			c.open.Add(-1)
+		})
 	}
 }
 

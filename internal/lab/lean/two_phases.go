@@ -43,11 +43,7 @@ type Attempt struct {
 func (c *Client) act(ctx, life context.Context, t *Txn, r *Result) error {
 	own := *t
 	if t.Locked != nil {
-		own.Locked = func(start timestamp.TS) {
-			c.callbacks.Lock()
-			defer c.callbacks.Unlock()
-			t.Locked(start)
-		}
+		own.Locked = func(start timestamp.TS) { c.callbacks.Await(func() { t.Locked(start) }) }
 	}
 	a, err := TryStock(ctx, c.db.TiKV(), &own)
 	if r.CommitTS, r.Pushed = a.CommitTS, r.Pushed+a.Pushed; a.Unknown {

@@ -45,6 +45,7 @@ var rules = []rule{
 	{integration, "./integration/writers", "TestTheJavaExampleWritesAndReadsWithCertificates", needs{timed: true}},
 	{integration, "./internal/lab/surge", "TestAnOverloadOfRealProcessesKeepsThePromises", needs{timed: true}},
 	{integration, "./internal/lab/verify", "TestNoWriterHoldsTheReadersOfACrampedCaptureNode", needs{timed: true}},
+	{integration, "./internal/lab/verify", "TestACrampedCaptureNodeDeliversTheLargestTransactions", needs{timed: true}},
 	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{timed: true}},
 	{integration, "./internal/lab/surge", "TestSkewedKeysCalmAfterARackIsLost", needs{timed: true}},
 
@@ -57,6 +58,8 @@ var rules = []rule{
 
 	{unit, "./internal/lab/sim", "*", needs{threads: 6}},
 	{integration, "./internal/lab/sim", "*", needs{threads: 6}},
+	// With more threads, this one often breaks the race detector. See detectorBroke. In the unit suite it has them all.
+	{race, "./internal/sink", "TestWorkersHandPartitionsOver", needs{threads: 1}},
 
 	// These two are in the unit suite too. Here the tutorial has the outside systems, and the simulation further seeds.
 	{integration, "./docs", "TestTheCommandsOfTheTutorialPrintWhatItShows", needs{}},

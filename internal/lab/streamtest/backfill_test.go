@@ -62,8 +62,7 @@ func (n *network) checkReads(c *backfill.Client, sh shard, from, until timestamp
 	scanErr := c.Scan(n.ctx, selected, from, until, func(b change.Block) error { scanned = append(scanned, b...); return nil })
 	rowsErr := c.Rows(n.ctx, selected, until, func(b change.Block) error { rows = append(rows, b...); return nil })
 	sum, sumErr := c.Sum(n.ctx, selected, from, until)
-	// Stable, so that a key's versions out of order would show.
-	records := slices.SortedStableFunc(scanned.Records(), func(a, b change.Record) int { return bytes.Compare(a.Key(), b.Key()) })
+	records := inKeyOrder(scanned)
 	for _, r := range records {
 		sorted = sorted.AppendRecord(r)
 	}
@@ -78,6 +77,24 @@ func (n *network) checkReads(c *backfill.Client, sh shard, from, until timestamp
 		n.t.Fatalf("%v in (%d, %d]:\n got %x\nwant %x", sh, from, until, answers{sorted, rows, sum, previous}, want)
 	}
 	n.checkSweep(c, sh, records, from, until)
+
+	var replaced, wantReplaced, sortedReplaced change.Block
+	for i, r := range records {
+		wantReplaced = wantReplaced.Append(change.Change{TS: r.TS(), Key: r.Key(), Value: want.previous[i], Delete: want.previous[i] == nil})
+	}
+	selected.Previous = true
+	err = c.Scan(n.ctx, selected, from, until, func(b change.Block) error { replaced = append(replaced, b...); return nil })
+	for _, r := range inKeyOrder(replaced) {
+		sortedReplaced = sortedReplaced.AppendRecord(r)
+	}
+	if err != nil || !bytes.Equal(sortedReplaced, wantReplaced) {
+		n.t.Fatalf("%v in (%d, %d]: a scan of previous values gave %v and\n     %x\nwant %x", sh, from, until, err, sortedReplaced, wantReplaced)
+	}
+}
+
+// inKeyOrder is stable, so that a key's versions out of order would show.
+func inKeyOrder(b change.Block) []change.Record {
+	return slices.SortedStableFunc(b.Records(), func(a, b change.Record) int { return bytes.Compare(a.Key(), b.Key()) })
 }
 
 // checkSweep requires that a sweep at until, and the originals of the changes up to there, are together the rows as of from.
@@ -364,7 +381,7 @@ func TestAWideScanAsksEveryStoreAtOnceAndGetsValuesLargerThanItsCalls(t *testing
 	}})
 	defer c.Close()
 	var got change.Sum
-	err := c.ScanWide(n.ctx, backfill.Keys{}, 0, until, func(b change.Block) error {
+	err := c.Scan(n.ctx, backfill.Keys{}, 0, until, func(b change.Block) error {
 		for r := range b.Records() {
 			got.Add(r)
 		}

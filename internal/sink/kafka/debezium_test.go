@@ -64,7 +64,7 @@ u u/ {"type":"change","ts":"7","op":"put","key":"u/","value":"{\"n\":1.5}","colu
 			{TS: 7, Key: []byte("t/d"), Delete: true, Before: []byte("2")},
 			{TS: 7, Key: []byte("u/"), Value: []byte(`{"n":1.5}`), Before: []byte("misfit")},
 		} {
-			if err := w.send(c, produce); err != nil {
+			if err := w.send(c, w.replays(c), produce); err != nil {
 				t.Fatal(err)
 			}
 		}

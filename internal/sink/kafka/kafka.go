@@ -43,6 +43,8 @@ type Config struct {
 	KeepOldTopics bool
 	// Registry, with Debezium and without Schemas, has the envelopes written in Avro, under schemas that it keeps.
 	Registry *sr.Client
+	// OwnPace lets the sink commit more often than its interval, if its topics have few partitions.
+	OwnPace bool
 	// TransactionTimeout is how long the largest transaction may take to send,
 	// and so how long a dead sink with no successor holds up readers.
 	TransactionTimeout time.Duration
@@ -240,6 +242,22 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 		return stored, err
 	}
 	return stored, w.checkLengths(ctx, admin, stored)
+}
+
+// intervalPerPartition bounds what short intervals cost. Each commit leaves a checkpoint and a marker in every partition
+// for good, and each partition of the sink tells control of it. See journal/sink-rates.md.
+const intervalPerPartition = 2 * time.Millisecond
+
+// Interval implements sink.Pacer.
+func (w *writer) Interval(longest time.Duration) time.Duration {
+	if !w.cfg.OwnPace || w.cfg.Registry != nil { // Each commit reads the registry, which may have a quota.
+		return longest
+	}
+	var partitions int
+	for _, t := range w.written() {
+		partitions += len(t.ends)
+	}
+	return min(longest, time.Duration(max(partitions, int(w.session.Partition.Of)))*intervalPerPartition)
 }
 
 // Place implements sink.Writer.

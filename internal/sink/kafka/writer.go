@@ -153,10 +153,11 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	}
 	produce := w.producing(ctx)
 	for _, c := range changes {
-		if !w.replays(c) { // A letter was counted when it first came.
+		replayed := w.replays(c)
+		if !replayed { // A letter was counted when it first came.
 			w.CountRow(c)
 		}
-		reason := w.send(c, produce)
+		reason := w.send(c, replayed, produce)
 		if reason == nil {
 			continue
 		}
@@ -166,7 +167,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 				return err
 			}
 		}
-		if !c.Row && !w.replays(c) {
+		if !c.Row && !replayed {
 			w.topicOf(c.Key).lacks.Refused++
 		}
 	}
@@ -186,7 +187,7 @@ func (w *writer) isCheckpointKey(key []byte) bool {
 }
 
 // send produces a change's records, or returns why its topic cannot take them.
-func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error) {
+func (w *writer) send(c client.Change, replayed bool, produce func(*kgo.Record)) (reason error) {
 	t := w.topicOf(c.Key)
 	w.row, reason = t.table.Row(w.row, c.Key, c.Value, c.Delete)
 	if reason == nil && w.cfg.Registry != nil && !c.Delete {
@@ -198,7 +199,7 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	if w.isCheckpointKey(c.Key) {
 		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
 	}
-	e := entry{Change: c, row: w.row, replayed: w.replays(c), outlived: slices.Contains(w.stored.Outlived, t.table.Name)}
+	e := entry{Change: c, row: w.row, replayed: replayed, outlived: slices.Contains(w.stored.Outlived, t.table.Name)}
 	if w.cfg.Registry != nil && deletesNothing(e) { // It has no envelope, and Avro's topics have no tombstones.
 		return nil
 	}

@@ -86,7 +86,7 @@ func (w *writer) addAliases(ctx context.Context) (evictions []object, _ error) {
 			return nil, err
 		}
 		if evictions = append(evictions, others...); !found {
-			additions = append(additions, object{"add": object{"index": t.Index + StorageSuffix, "alias": own}})
+			additions = append(additions, addAlias(t.Index+StorageSuffix, own, hidden(nil)))
 		}
 	}
 	return evictions, w.d.changeAliases(ctx, additions)

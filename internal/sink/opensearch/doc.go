@@ -25,7 +25,8 @@
 //   - The id is the key. A key that is over 512 bytes, is not UTF-8 or begins with ~ gets ~ and its SHA-256 in hex.
 //   - loads is an alias of the index loads-storage. Always search through an alias. The index is the sink's own, and a
 //     search of it by name also finds tombstones, the sink's own documents and whatever part of a load or a new column has
-//     been written.
+//     been written. It is hidden, as are the sink's own aliases, so no pattern matches it unless your template sets
+//     index.hidden to false.
 //   - To choose shards, analyzers or mappings, put an index template on loads-storage before the first start.
 //   - A new index gets that alias only once every partition has loaded it. Until then searches fail with "no such index",
 //     and loads-storage-loading shows the rows so far.
@@ -56,7 +57,7 @@
 //   - If an alias could show deleted keys, the sink adds the filter {"term": {"deleted": false}} to any that the alias has.
 //     Give that filter yourself, as below, and the alias is right from its first moment. Without it, the alias shows deleted
 //     keys until a running sink has looked.
-//   - During the index's first load, the sink renames each alias to loads-storage-loading@ALIAS, so that no search takes
+//   - During the index's first load, the sink hides each alias as loads-storage-loading@ALIAS, so that no search takes
 //     some rows for all. The alias gets its name back when the load ends, or with --replace when the index has taken the old
 //     one's place.
 //
@@ -68,6 +69,7 @@
 // The sink raises index.mapping.total_fields.limit to 20,000 and index.mapping.depth.limit to 40, unless you have set them.
 // A null column is left out. With "value: any", only JSON objects are under value, and other text is value_text.
 //
+// An index that can be searched gains or loses a column only with [Config.ColumnsInPlace].
 // A new column is filled in by writing every document again, under its own timestamp, from its own value. A field cannot
 // change its mapping, so a bigint that is to become a decimal needs a new name, even during the first load. A column is
 // dropped in the same way. If that work is interrupted, the next start finishes it, or with the old file undoes it.
@@ -78,7 +80,7 @@
 // table's index in that time, delete the empty one too.
 //
 // Other searches go on, and return each document as it is stored, so a hit has the new column only once the fill has reached
-// it, which is a known issue. If every hit must gain the column at one moment, add it by loading a new index instead. During
+// it. If every hit must gain the column at one moment, add it by loading a new index instead. During
 // a fill in place:
 //
 //   - A GET by id or a terms lookup must use invoices-storage.

@@ -24,7 +24,7 @@ func (d *Destination) readLeftProgress(ctx context.Context, s sink.Session) (lat
 			} `json:"_meta"`
 		}
 	}
-	err := d.call(ctx, http.MethodGet, "/*"+StorageSuffix+"/_mapping?filter_path=**._meta.rangefeed_sink", nil, &indexes)
+	err := d.call(ctx, http.MethodGet, "/*"+StorageSuffix+"/_mapping?expand_wildcards=open,hidden&filter_path=**._meta.rangefeed_sink", nil, &indexes)
 	if err != nil && status(err) != http.StatusForbidden { // A table's own name is the usual one for its index, and is tried in any case.
 		return latest, at, err
 	}
@@ -70,7 +70,7 @@ func (p progressRecord) writesTo(t *tables.Table) bool {
 func (w *writer) storeLeft(ctx context.Context, record progressRecord, body []byte) (stays bool, err error) {
 	left := &w.progress.left
 	alias := aliasPrefix(w.session, left.table) + w.d.token
-	if err := w.d.changeAliases(ctx, []object{{"add": object{"index": left.table.Index + StorageSuffix, "alias": alias}}}); err != nil {
+	if err := w.d.changeAliases(ctx, []object{addAlias(left.table.Index+StorageSuffix, alias, hidden(nil))}); err != nil {
 		return false, err
 	}
 	if err := w.store(ctx, alias, &left.revision, body); err != nil {

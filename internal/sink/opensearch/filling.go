@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -22,6 +23,45 @@ func (p progressRecord) hasColumn(t *tables.Table, column string) bool {
 
 func (p progressRecord) isRewriting(t *tables.Table) bool {
 	return slices.Contains(p.Rewriting, t.Name)
+}
+
+// differingColumns returns those that a partition's documents would gain or lose with the present file, or gain from a further source.
+func (p progressRecord) differingColumns(t *tables.Table) (names []string) {
+	stored := map[string]string{}
+	for column, definition := range p.Columns {
+		if name, own := strings.CutPrefix(column, t.Name+"."); own {
+			stored[name] = definition
+		}
+	}
+	for _, c := range t.Columns {
+		if stored[c.Name] == "" || tables.GainsSource(stored[c.Name], c.Definition()) {
+			names = append(names, c.Name)
+		}
+		delete(stored, c.Name)
+	}
+	return append(names, slices.Sorted(maps.Keys(stored))...)
+}
+
+// checkInPlace refuses to begin a change of columns in an index that is being searched, since no gate can keep a column out of hits.
+// A change that some partition has begun goes on, since only its end gives all hits the same columns again.
+func (d *Destination) checkInPlace(ctx context.Context, s sink.Session, stored progressRecord, siblings []progressRecord) error {
+	for _, t := range d.set.Tables {
+		columns := stored.differingColumns(t)
+		hasBegun := func(p progressRecord) bool {
+			return p.isRewriting(t) || p.Tables[t.Name] != "" && len(p.differingColumns(t)) == 0
+		}
+		if d.columnsInPlace || stored.Tables[t.Name] == "" || len(columns) == 0 || hasBegun(stored) || slices.ContainsFunc(siblings, hasBegun) {
+			continue
+		}
+		if err := d.hasAlias(ctx, t, t.Index); err == nil {
+			return sink.Fatal(fmt.Errorf("this file adds or drops the columns %s of %s, and while the documents are written again only some hits would have them; nothing has been changed: "+
+				"if no program reads those columns from hits meanwhile, give --columns-in-place; otherwise go on with the old file, and %s",
+				strings.Join(columns, ", "), t.Name, reloadSteps(s, t, "the new columns")))
+		} else if status(err) != http.StatusNotFound {
+			return err
+		}
+	}
+	return nil
 }
 
 // unfilled returns the columns that can be searched, and that any of these partitions lacks, or has without one of their sources.

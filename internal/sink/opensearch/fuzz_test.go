@@ -28,6 +28,7 @@ var soundReplies = []struct{ part, body string }{
 	{"?require_alias", `{"_seq_no":2,"_primary_term":1}`},
 	{"/_doc/", ""}, // The progress.
 	{"/_settings/", `{"kv-storage":{"settings":{"index.uuid":"u","index.number_of_shards":"1"}}}`},
+	{"/_settings?preserve_existing", `{"acknowledged":true}`},
 	{"/_stats/", `{"indices":{"kv-storage":{"shards":{"0":[{"routing":{"state":"STARTED","primary":true,"node":"n"},` +
 		`"commit":{"user_data":{"history_uuid":"h"}},"seq_no":{"max_seq_no":5,"global_checkpoint":5}}]}}}}`},
 	{"_search_shards", `{"shards":[[{"state":"STARTED","primary":true,"node":"n","shard":0}]]}`},

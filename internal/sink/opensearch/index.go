@@ -36,6 +36,8 @@ type indexState struct {
 	setBack bool // Whether Open has found that a shard has lost its marker.
 	// mayReroute says that it has an ingest pipeline, and other shards to which that could send a document.
 	mayReroute bool
+	// needsHiding says that neither the sink nor the user has set index.hidden.
+	needsHiding bool
 }
 
 // continues reports whether the index has all that it had.
@@ -46,7 +48,7 @@ func (now indexState) continues(was indexState) bool {
 // identify returns an index's state. It refuses one that acknowledges writes before they are durable, which an index can begin to do at any time.
 func (d *Destination) identify(ctx context.Context, t *tables.Table) (state indexState, err error) {
 	var indexes map[string]struct{ Settings map[string]string }
-	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards,index.translog.durability,index.*_pipeline?flat_settings=true", nil, &indexes)
+	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.hidden,index.number_of_shards,index.translog.durability,index.*_pipeline?flat_settings=true", nil, &indexes)
 	settings := indexes[t.Index+StorageSuffix].Settings
 	if strings.EqualFold(settings["index.translog.durability"], "async") {
 		return state, sink.Fatal(fmt.Errorf("the index %s%s has index.translog.durability: async, so a crash could lose documents that the sink's progress covers; "+
@@ -59,7 +61,7 @@ func (d *Destination) identify(ctx context.Context, t *tables.Table) (state inde
 	if err != nil {
 		return state, fmt.Errorf("read the number of shards of the index %s%s: %w", t.Index, StorageSuffix, err)
 	}
-	state.identity = settings["index.uuid"] + "/" + settings["index.history.uuid"]
+	state.identity, state.needsHiding = settings["index.uuid"]+"/"+settings["index.history.uuid"], settings["index.hidden"] == ""
 	for _, name := range []string{"index.default_pipeline", "index.final_pipeline"} {
 		state.mayReroute = state.mayReroute || settings[name] != "" && settings[name] != "_none" && count > 1
 	}
@@ -173,7 +175,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 		return err
 	}
 	body, _ := json.Marshal(object{
-		"aliases":  object{loadingAlias(t): object{"filter": json.RawMessage(aliasFilter)}},
+		"aliases":  object{loadingAlias(t): hidden(object{"filter": json.RawMessage(aliasFilter)})},
 		"settings": object{"index.query.parse.allow_unmapped_fields": false},
 		"mappings": object{"_meta": object{"rangefeed_sink": s.Name, "rangefeed_declared": true}, "properties": object{"deleted": object{"type": "boolean"}}},
 	})

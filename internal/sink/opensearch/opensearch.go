@@ -36,6 +36,9 @@ type Config struct {
 	Secure func(*http.Transport) http.RoundTripper
 	// KeepClusterSettings leaves it to the user to turn off partial results.
 	KeepClusterSettings bool
+	// ColumnsInPlace lets an index that is being searched gain or lose a column, which saves loading a new one. It is off because only
+	// some hits have the column meanwhile. Turn it on if no program reads that column from hits yet. See journal/opensearch-new-columns.md.
+	ColumnsInPlace bool
 	// Replace has an entry TABLE=OLD for each table that is to take over the aliases of the index OLD. If there is one table, OLD is enough.
 	Replace []string
 
@@ -55,7 +58,7 @@ type Destination struct {
 	// opened says that a connection has been made, and so the URL is right. A proxy may answer with 404 while OpenSearch restarts.
 	opened atomic.Bool
 
-	keepsClusterSettings bool
+	keepsClusterSettings, columnsInPlace bool
 	// replaces has the index that a table takes the place of, as a table of which nothing else is known.
 	replaces map[*tables.Table]*tables.Table
 }
@@ -81,7 +84,7 @@ func New(cfg Config) (*Destination, error) {
 	}
 	return &Destination{
 		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: keepMethod}, token: newToken(),
-		place: u.Host + strings.TrimSuffix(u.Path, "/"), keepsClusterSettings: cfg.KeepClusterSettings, replaces: replaces,
+		place: u.Host + strings.TrimSuffix(u.Path, "/"), keepsClusterSettings: cfg.KeepClusterSettings, columnsInPlace: cfg.ColumnsInPlace, replaces: replaces,
 	}, nil
 }
 
@@ -156,12 +159,18 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err != nil {
 		return nil, sink.Progress{}, err
 	}
+	if err := d.checkInPlace(ctx, s, stored, siblings); err != nil {
+		return nil, sink.Progress{}, err
+	}
 	p, indexes, mappings := stored.Progress, map[string]indexState{}, map[string]mapping{}
 	for _, t := range d.set.Tables {
 		home := t == at.home && at.left.table == nil
 		state, lost, err := d.openIndex(ctx, s, t, stored, home)
 		if err == nil {
 			err = d.checkSiblingsShards(ctx, t, state, siblings, home)
+		}
+		if err == nil && state.needsHiding {
+			err = d.hide(ctx, t)
 		}
 		if err == nil {
 			mappings[t.Name], err = d.closeMapping(ctx, t)

@@ -26,8 +26,44 @@ func isOwnAlias(t *tables.Table, alias string) bool {
 	return strings.HasPrefix(alias, t.Index+StorageSuffix+"-")
 }
 
-// parkedPrefix begins what a user's alias is called until the index is loaded, and has taken the place of any old one. No sink's name, and so no aliasPrefix, has an @.
-func parkedPrefix(t *tables.Table) string { return loadingAlias(t) + "@" }
+// hide keeps patterns from matching a table's index, so that they reach it only through aliases with the filter.
+// It follows the index's creation, since OpenSearch applies no template for all indexes to one that is created hidden.
+func (d *Destination) hide(ctx context.Context, t *tables.Table) error {
+	if err := d.call(ctx, http.MethodPut, storage(t)+"/_settings?preserve_existing=true", []byte(`{"index.hidden":true}`), nil); err != nil {
+		return fmt.Errorf("hide the index %s%s from patterns: %w", t.Index, StorageSuffix, err)
+	}
+	return nil
+}
+
+// hidden returns the definition of an alias that no pattern matches.
+func hidden(definition object) object {
+	with := object{}
+	maps.Copy(with, definition)
+	with["is_hidden"] = true
+	return with
+}
+
+// These follow the loadingAlias in a parked alias's name, and say whether the user had hidden it. No sink's name, and so no aliasPrefix, has either.
+const parkedMark, parkedHiddenMark = "@", "!"
+
+// park returns what a user's alias is until the index is loaded, and has taken the place of any old one.
+func park(t *tables.Table, name string, definition object) (string, object) {
+	if definition["is_hidden"] == true {
+		return loadingAlias(t) + parkedHiddenMark + name, definition
+	}
+	return loadingAlias(t) + parkedMark + name, hidden(definition)
+}
+
+// unpark returns an alias as the user gave it, whether or not it is parked. It reports false for the sink's own.
+func unpark(t *tables.Table, alias string, definition object) (name string, _ object, isUsers bool) {
+	if name, parked := strings.CutPrefix(alias, loadingAlias(t)+parkedMark); parked {
+		definition = maps.Clone(definition)
+		delete(definition, "is_hidden")
+		return name, definition, true
+	}
+	name, parked := strings.CutPrefix(alias, loadingAlias(t)+parkedHiddenMark)
+	return name, definition, parked || !isOwnAlias(t, alias)
+}
 
 func addAlias(index, alias string, definition object) object {
 	add := object{"index": index, "alias": alias}
@@ -71,7 +107,7 @@ func hidesTombstones(filter any) bool {
 // readFamily returns the aliases of a table's index and of its gates.
 func (d *Destination) readFamily(ctx context.Context, t *tables.Table) (own map[string]object, gates map[string]map[string]object, _ error) {
 	index := t.Index + StorageSuffix
-	indexes, err := d.readAliases(ctx, "/"+url.PathEscape(index)+"*/_alias") // One answer has one state of them all.
+	indexes, err := d.readAliases(ctx, "/"+url.PathEscape(index)+"*/_alias?expand_wildcards=all") // One answer has one state of them all.
 	own = indexes[index]
 	maps.DeleteFunc(indexes, func(name string, _ map[string]object) bool { return !strings.HasPrefix(name, gatePrefix(t)) })
 	return own, indexes, err
@@ -89,12 +125,12 @@ func (d *Destination) tendAliases(ctx context.Context) error {
 		// An alias that a template gives to both indexes would find each row twice.
 		awaitsOld := d.replaces[t] != nil && aliases[d.replaces[t].Index] == nil
 		for alias, definition := range aliases {
-			name, parked := strings.CutPrefix(alias, parkedPrefix(t))
-			if !parked && isOwnAlias(t, alias) {
+			name, definition, isUsers := unpark(t, alias, definition)
+			if !isUsers {
 				continue
 			}
 			if loading || awaitsOld && name != t.Index {
-				name = parkedPrefix(t) + name
+				name, definition = park(t, name, definition)
 			}
 			if filtered, changed := onlyRows(definition); changed || name != alias {
 				actions = append(actions, removeAlias(index, alias), addAlias(index, name, filtered))

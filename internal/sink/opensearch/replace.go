@@ -21,7 +21,7 @@ import (
 
 // reloadSteps says how to load a new index in the place of a table's.
 func reloadSteps(s sink.Session, t *tables.Table, with string) string {
-	return fmt.Sprintf(`start a sink with another --name, another index such as %s_v2, %s, and --replace %s=%[1]s; stop this sink, and the new one takes over its aliases once it has caught up; `+
+	return fmt.Sprintf(`start a sink with another --name, another index such as v2_%s, %s, and --replace %s=%[1]s; stop this sink, and the new one takes over its aliases once it has caught up; `+
 		`then delete %[1]s%[4]s and the consumer %[5]s (see "Loading a new index" in docs/sinks/opensearch.md)`, t.Index, with, t.Name, StorageSuffix, s.Name)
 }
 
@@ -127,7 +127,7 @@ func (w *writer) replace(ctx context.Context, t, old *tables.Table) error {
 		actions = append(actions, addAlias(index, old.Index, object{"filter": json.RawMessage(aliasFilter)}))
 	}
 	for alias, definition := range aliases {
-		if name, parked := strings.CutPrefix(alias, parkedPrefix(old)); parked || !isOwnAlias(old, alias) {
+		if name, definition, isUsers := unpark(old, alias, definition); isUsers {
 			filtered, _ := onlyRows(definition)
 			actions = append(actions, removeAlias(oldIndex, alias), addAlias(index, name, filtered))
 		}

@@ -13,7 +13,7 @@
 //	manifests/NAME.PARTITION/00000000000000000001.json
 //	_staged/NAME.PARTITION/MANIFEST-RANDOM
 //	_staged/NAME.PARTITION/MANIFEST-manifest
-//	tables/TABLE/this-table-is-unfinished.PARTITION.MANIFEST.parquet
+//	tables/TABLE/this-table-is-unfinished.PARTITION.MANIFEST.parquet, and in the directories below
 //	tables/TABLE/snapshot/NAME.PARTITION-MANIFEST-RANDOM.parquet
 //	tables/TABLE/changes/2027-01-01/04/NAME.PARTITION-MANIFEST-RANDOM.parquet
 //

@@ -18,7 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-var session = sink.Session{Name: "test", Admit: func(sink.Progress) error { return nil }}
+var session = sink.Session{Name: "test", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }}
 
 func open(t *testing.T, dir string) sink.Writer {
 	w, _, err := newDestination(objects.Directory(dir), tables.Default("kv")).Open(t.Context(), session)

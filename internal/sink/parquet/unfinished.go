@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,6 +16,9 @@ import (
 //
 // A partition writes a marker before each such commit, and names it after that manifest. Any partition removes the marker once it
 // has found that manifest in place and the table whole. So none can remove the marker of a commit that is still to come.
+//
+// An engine may be given only an hour's directory, or the snapshot's. So each directory that such a commit changes gets the marker too.
+// The table's own is written first and removed last, and the others are looked for only while it is there.
 
 const markerText = "This file makes queries fail while the table is being loaded or its columns are changing. Run the sink of every partition, which removes it.\n"
 
@@ -39,42 +43,13 @@ func (w *writer) markUnfinished(ctx context.Context, next Manifest) error {
 		if next.Progress.Tables[name] == "" || isWhole(name, all) && !rewrites {
 			continue
 		}
-		marker := fmt.Sprintf("%sthis-table-is-unfinished.%d.%d.parquet", l.directory, w.session.Partition.Index, w.number)
-		if err := w.objects.Write(ctx, marker, []byte(markerText)); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
+		directories := []string{l.directory}
+		if inner := next.directoriesOf(name); len(inner) > 0 {
+			directories = slices.Concat(directories, inner, directories) // If this copy was paused and fenced, its successor may have removed the first.
 		}
-	}
-	return nil
-}
-
-// removeMarkers follows a commit. Of an unfinished table's markers, it removes only those that a later one of this partition has replaced.
-func (w *writer) removeMarkers(ctx context.Context) error {
-	var all []lastRead
-	for _, l := range w.layouts {
-		names, err := w.objects.List(ctx, l.directory, "")
-		if err != nil {
-			return err
-		}
-		var newest uint64
-		var markers []marker
-		for _, name := range names {
-			if m, ok := parseMarker(name); ok && m.partition < uint64(w.session.Partition.Of) {
-				if markers = append(markers, m); m.partition == uint64(w.session.Partition.Index) && m.number < w.number {
-					newest = max(newest, m.number)
-				}
-			}
-		}
-		for _, m := range markers {
-			if all == nil {
-				if all, err = w.readPublished(ctx); err != nil {
-					return err
-				}
-			}
-			replaced := m.partition == uint64(w.session.Partition.Index) && m.number < newest
-			if !replaced && (m.number > all[m.partition].number || !isWhole(l.table.Name, all)) {
-				continue
-			}
-			if err := w.objects.Remove(ctx, l.directory+m.name); err != nil {
+		for _, directory := range directories {
+			marker := fmt.Sprintf("%sthis-table-is-unfinished.%d.%d.parquet", directory, w.session.Partition.Index, w.number)
+			if err := w.objects.Write(ctx, marker, []byte(markerText)); err != nil && !errors.Is(err, fs.ErrExist) {
 				return err
 			}
 		}
@@ -82,19 +57,88 @@ func (w *writer) removeMarkers(ctx context.Context) error {
 	return nil
 }
 
+// directoriesOf returns those of a table in which the manifest adds or replaces a file.
+func (m Manifest) directoriesOf(table string) (directories []string) {
+	for _, f := range slices.Concat(m.Files, m.Rewritten) {
+		if f.Table == table {
+			directories = append(directories, path.Dir(f.Path)+"/")
+		}
+	}
+	slices.Sort(directories)
+	return slices.Compact(directories)
+}
+
+// removeMarkers follows a commit. Of an unfinished table's markers, it removes only those that a later one of this partition has replaced.
+func (w *writer) removeMarkers(ctx context.Context, committed Manifest) error {
+	var all []lastRead
+	for _, l := range w.layouts {
+		outer, err := w.listMarkers(ctx, l.directory)
+		if err == nil && len(outer) > 0 && all == nil {
+			all, err = w.readPublished(ctx)
+		}
+		if err != nil {
+			return err
+		} else if len(outer) == 0 {
+			continue
+		}
+		whole, inner := isWhole(l.table.Name, all), committed.directoriesOf(l.table.Name)
+		isSpent := func(m marker) bool { return whole && m.number <= all[m.partition].number }
+		if slices.ContainsFunc(outer, isSpent) {
+			if inner, err = w.hoursSince(ctx, l, 0); err != nil {
+				return err
+			}
+			inner = append(inner, l.directory+snapshotDirectory)
+		}
+		for _, directory := range inner {
+			markers, err := w.listMarkers(ctx, directory)
+			if err == nil {
+				err = w.removeNeedless(ctx, markers, isSpent)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if err := w.removeNeedless(ctx, outer, isSpent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeNeedless is given the markers of one directory.
+func (w *writer) removeNeedless(ctx context.Context, markers []marker, isSpent func(marker) bool) error {
+	for _, m := range markers {
+		replaces := func(later marker) bool {
+			return later.partition == m.partition && m.number < later.number && later.number < w.number
+		}
+		if !isSpent(m) && (m.partition != uint64(w.session.Partition.Index) || !slices.ContainsFunc(markers, replaces)) {
+			continue
+		}
+		if err := w.objects.Remove(ctx, m.path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 type marker struct {
-	name              string
+	path              string
 	partition, number uint64
 }
 
-func parseMarker(name string) (marker, bool) {
-	found := markerName.FindStringSubmatch(name)
-	if found == nil {
-		return marker{}, false
+func (w *writer) listMarkers(ctx context.Context, directory string) (markers []marker, _ error) {
+	names, err := w.objects.List(ctx, directory, "")
+	for _, name := range names {
+		found := markerName.FindStringSubmatch(name)
+		if found == nil {
+			continue
+		}
+		partition, _ := strconv.ParseUint(found[1], 10, 64)
+		if number, _ := strconv.ParseUint(found[2], 10, 64); partition < uint64(w.session.Partition.Of) {
+			markers = append(markers, marker{directory + name, partition, number})
+		}
 	}
-	partition, _ := strconv.ParseUint(found[1], 10, 64)
-	number, _ := strconv.ParseUint(found[2], 10, 64)
-	return marker{name, partition, number}, true
+	return markers, err
 }
 
 // readPublished returns each partition's last manifest whose files are in place.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/objects"
@@ -92,7 +93,7 @@ func TestATableIsMarkedUntilEveryPartitionHasItsRowsAndColumns(t *testing.T) {
 	h.expectMarkers(0)
 	var moves int
 	edited.objects = watcher{edited.objects, func(path string) error {
-		if strings.Contains(path, snapshotDirectory) { // The other partition still finds the table whole.
+		if strings.Contains(path, snapshotDirectory) && !strings.Contains(path, "unfinished") { // The other partition still finds the table whole.
 			moves++
 			must(t, old.Commit(t.Context(), old.stored))
 			h.expectMarkers(1)
@@ -105,6 +106,33 @@ func TestATableIsMarkedUntilEveryPartitionHasItsRowsAndColumns(t *testing.T) {
 	h.expectMarkers(1)
 	must(t, h.start(1, wider).backfill(t))
 	h.expectMarkers(0)
+}
+
+func TestEachDirectoryThatAnUnfinishedTableChangesIsMarkedToo(t *testing.T) {
+	t.Parallel()
+	h := halves{t, t.TempDir()}
+	expect := func(want int) {
+		t.Helper()
+		for _, directory := range []string{"snapshot", "changes/*/00", "changes/*/01"} {
+			if got, _ := filepath.Glob(filepath.Join(h.dir, "tables/t", directory, "this-table-is-unfinished*")); len(got) != want {
+				t.Fatalf("%s has the markers %q, want %d", directory, got, want)
+			}
+		}
+	}
+	first := h.start(0, "n: bigint")
+	h.finishLoad(first)
+	for _, after := range []time.Duration{time.Minute, 2 * time.Minute, time.Hour} {
+		p := first.stored
+		p.Checkpoint = client.Timestamp(0).Add(after)
+		must(t, first.Write(t.Context(), []client.Change{{TS: p.Checkpoint, Key: []byte("k"), Value: []byte(`{"n":2}`)}}), first.Commit(t.Context(), p))
+	}
+	expect(1)
+	h.finishLoad(h.start(1, "n: bigint"))
+	expect(0)
+	must(t, h.start(0, `n: "decimal(21,2)"`).backfill(t))
+	expect(1)
+	must(t, h.start(1, `n: "decimal(21,2)"`).backfill(t))
+	expect(0)
 }
 
 func TestAMarkerThatACrashHasLeftIsRemovedByAnyPartition(t *testing.T) {

@@ -191,7 +191,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.publish(ctx, w.number-1, m); err != nil {
 		return err
 	}
-	if err := w.removeMarkers(ctx); err != nil || w.swept {
+	if err := w.removeMarkers(ctx, m); err != nil || w.swept {
 		return err
 	}
 	w.swept = true

@@ -184,7 +184,7 @@ func (d *Destination) advance(ctx context.Context, conn *pgx.Conn, t *table, ind
 		}
 		partitions, err := d.beginLooking(ctx, conn, []*table{t})
 		now := settled(partitions)
-		if err != nil || now == 0 || isLoading(partitions) {
+		if err != nil || now == 0 || isLoading(partitions, nil) {
 			return err
 		}
 		lanes, err := d.readLanes(ctx, conn, t, partitions)

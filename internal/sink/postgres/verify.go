@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -39,6 +40,9 @@ func (d *Destination) Verify(ctx context.Context, end time.Time, kept client.Sin
 	if found, err := exists(ctx, conn, d.own.plus(ownSuffixes["{closed}"])); !found || err != nil {
 		return v, cmp.Or(err, fmt.Errorf("the database has no tables of a sink named %s", d.cfg.Name))
 	}
+	if err := d.adoptHashes(ctx, conn); err != nil {
+		return v, err
+	}
 	named, err := d.asNamedNow(ctx, conn)
 	if err != nil {
 		return v, err
@@ -51,6 +55,23 @@ func (d *Destination) Verify(ctx context.Context, end time.Time, kept client.Sin
 		return v, fmt.Errorf("%s. %s", pg.Message, pg.Hint)
 	}
 	return v, err
+}
+
+// adoptHashes takes the stored settings of each table that differ only in the secret or the form of its hashes. Verify hashes no field, so it needs neither.
+func (d *Destination) adoptHashes(ctx context.Context, conn *pgx.Conn) error {
+	partitions, err := d.readPartitions(ctx, conn)
+	if len(partitions) == 0 || err != nil {
+		return err
+	}
+	plain := func(settings string) string {
+		return tables.WithoutRules(settings) + strings.ReplaceAll(tables.RulesOf(settings), "hash_as_written", "hash")
+	}
+	for name, own := range d.schema.Tables {
+		if stored := partitions[0].Progress.Tables[name]; plain(stored) == plain(own) {
+			d.schema.Tables[name] = stored
+		}
+	}
+	return nil
 }
 
 func (d *Destination) verify(ctx context.Context, conn *pgx.Conn, end time.Time, kept client.SinkReceipts) (v Verified, _ error) {

@@ -231,7 +231,8 @@ func (r *read) run(view engine.Reader, of horizons.Map) error {
 	if r.rows() {
 		return r.readRows(view, horizon)
 	}
-	allowance, lanes := r.allowance(), min(len(r.ready), maxLanes)
+	// A small answer may take as much work as a large one. A shard's changes of one minute lie among a hundred times as many others.
+	allowance, slack, lanes := r.allowance(), maxCallBytes-r.allowance(), min(len(r.ready), maxLanes)
 	if r.sums() {
 		allowance *= sumCallFactor
 	}
@@ -240,19 +241,27 @@ func (r *read) run(view engine.Reader, of horizons.Map) error {
 		outcomes[i].rest = part
 	}
 	var taken atomic.Int64
+	var failure atomic.Pointer[error]
 	scratches := make(chan *change.Block, lanes)
 	r.budget.Together(lanes, func() {
 		scratch := idleScratches.Get().(*change.Block)
 		scratches <- scratch
-		step := scan.Step{Reader: view, Partition: r.partition(), Allowance: max(allowance/lanes, 1)}
+		step := scan.Step{Reader: view, Partition: r.partition(), Allowance: max(allowance/lanes, 1), Slack: slack / lanes}
+		trail := step.NewTrail(r.until)
 		for step.Allowance > 0 {
 			i := int(taken.Add(1)) - 1
 			if i >= len(r.ready) {
-				return
+				break
 			}
-			outcomes[i] = r.readPart(&step, r.ready[i], scratch)
+			outcomes[i] = r.readPart(&step, trail, r.ready[i], scratch)
+		}
+		if err := trail.Close(); err != nil {
+			failure.Store(&err)
 		}
 	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
 	var sum change.Sum
 	var blocks [][]byte
 	size := 0
@@ -332,12 +341,16 @@ type outcome struct {
 }
 
 // readPart appends the outcome's changes to out.
-func (r *read) readPart(step *scan.Step, part scan.Part, out *change.Block) (o outcome) {
+func (r *read) readPart(step *scan.Step, trail *mvcc.Trail, part scan.Part, out *change.Block) (o outcome) {
 	began := len(*out)
 	defer func() { o.changes = (*out)[began:] }()
 	visit := func(c change.Change) { *out = scan.Append(*out, c, step.Allowance) }
 	if r.ids() {
 		o.rest, o.done, o.err = step.IDs(part, r.from, r.until, r.lineage.Backup(), r.lineage.MayHaveExpired(), visit)
+		return o
+	}
+	if r.req.GetKind() == pb.HistoryRequest_KIND_PREVIOUS {
+		o.rest, o.done, o.err = step.Previous(trail, part, r.from, r.until, visit)
 		return o
 	}
 	if r.sums() {

@@ -185,3 +185,20 @@ func TestAnAnswerFromManyRangesExceedsItsLimitByOneValueAtMost(t *testing.T) {
 		t.Errorf("got %d changes", n)
 	}
 }
+
+// Among hundreds of stores a capture node asks each for little. Its shard's changes of one minute lie among many others.
+func TestASmallAnswerMayPassOverMuchAndFetchesNoOtherShardsValues(t *testing.T) {
+	const ranges, rows, valueBytes, maxBytes = 8, 2000, 100, 16 << 10
+	m := &metered{store: newStore(t, ranges)}
+	for i := range ranges * rows {
+		m.write(i/rows, i%rows, timestamp.TS(10+i%50), make([]byte, valueBytes))
+	}
+	m.engine.Commit()
+	resp, err := NewServer(m, func(f func()) { f() }, Config{Cluster: 1, Store: 1, Budget: scan.NewBudget()}).Read(t.Context(), &pb.HistoryRequest{
+		Target: pb.NewStreamTarget(1, 0, 1), Kind: pb.HistoryRequest_KIND_CHANGES, Parts: []*pb.HistoryPart{{}}, From: 9, Until: 10, MaxBytes: maxBytes, Partitions: 32,
+	})
+	m.must(err)
+	if n := count([]change.Block{resp.Changes}); n == 0 || len(resp.Unread) > 0 || m.taken.Load() != int64(n*valueBytes) {
+		t.Errorf("one call gave %d changes, fetched %d bytes and left %d ranges unread", n, m.taken.Load(), len(resp.Unread))
+	}
+}

@@ -67,7 +67,7 @@ func FindGarbage(r engine.Reader, sp span.Span, after, horizon timestamp.TS, lim
 			s.discard(last, 0)
 		}
 	}
-	measure := func(it engine.Iterator) []byte {
+	measure := func(it engine.Iterator, _ []byte) []byte {
 		valueBytes = it.ValueLen()
 		return nil
 	}

@@ -41,7 +41,7 @@ func TestNoLookupStepsOverTheGarbageOfOtherKeysOrOfALiveOne(t *testing.T) {
 			}
 			check(t, cursor.Close())
 		}
-		getter := NewGetter(e)
+		getter := NewGetter(e, timestamp.Max)
 		_, _, err := getter.Replaced(key, horizon+1)
 		if check(t, err); getter.it.Stepped() > maxSteps {
 			t.Errorf("the previous value of %s took %d steps", key, getter.it.Stepped())

@@ -143,11 +143,21 @@ func Versions(r engine.Reader, sp span.Span, after, until timestamp.TS, visit fu
 // Walk is Versions for a caller that counts the work: it also visits the
 // versions outside the window that it has to step over, without their values.
 func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v Version, within bool) bool) error {
-	return walk(r, sp, after, until, engine.Iterator.Value, visit)
+	return WalkSome(r, sp, after, until, func([]byte) bool { return true }, visit)
+}
+
+// WalkSome is Walk with the values of only some keys. Each of the others might take a read of its own.
+func WalkSome(r engine.Reader, sp span.Span, after, until timestamp.TS, withValue func(key []byte) bool, visit func(v Version, within bool) bool) error {
+	return walk(r, sp, after, until, func(it engine.Iterator, key []byte) []byte {
+		if !withValue(key) {
+			return nil
+		}
+		return it.Value()
+	}, visit)
 }
 
 // walk calls valueOf for each version within the window, just before it visits it.
-func walk(r engine.Reader, sp span.Span, after, until timestamp.TS, valueOf func(engine.Iterator) []byte, visit func(Version, bool) bool) error {
+func walk(r engine.Reader, sp span.Span, after, until timestamp.TS, valueOf func(it engine.Iterator, key []byte) []byte, visit func(Version, bool) bool) error {
 	if until <= after || sp.Empty() {
 		return nil
 	}
@@ -162,7 +172,7 @@ func walk(r engine.Reader, sp span.Span, after, until timestamp.TS, valueOf func
 		case err != nil:
 			return errors.Join(err, it.Close())
 		case after < v.TS && v.TS <= until:
-			skipped, v.Value = 0, valueOf(it)
+			skipped, v.Value = 0, valueOf(it, v.Key)
 			ok = visit(v, true) && it.Next()
 		case !visit(v, false):
 			ok = false

@@ -14,6 +14,9 @@ const (
 	// Fewer than minLives say nothing, and then pushes are few whatever their age.
 	period             = 250 * time.Millisecond
 	minLives, maxLives = 5, 1024
+	// Fewer than sureLives may all have waited for one hot key. In a large cluster, whose
+	// checkpoint has no time to spare, they can only double the age.
+	sureLives = 16
 	// The time of a slow call is forgotten callFade times as slowly as time passes.
 	callFade = 8
 )
@@ -42,6 +45,10 @@ func (a *age) mostPatience() time.Duration { return max(maxAge-2*a.callTime, max
 // patience is how long a lock is left alone.
 func (a *age) patience() time.Duration { return min(a.Duration, a.mostPatience()) }
 
+// patienceOnceSeen is patience for a lock that has outlived a whole gap between fences. They have not missed
+// that one, so its life can be compared with the usual, and it holds the checkpoint back.
+func (a *age) patienceOnceSeen() time.Duration { return min(max(a.seen, a.least/2), a.patience()) }
+
 // between is the time between two pushes of a lock. Where fences are far apart, the pushes that gain are those just after one.
 func (a *age) between(sinceFence time.Duration) time.Duration {
 	if sinceFence < a.seen {
@@ -64,7 +71,9 @@ func (a *age) tick(now, elapsed time.Duration) {
 	var usual time.Duration
 	if len(a.lives) >= minLives {
 		slices.Sort(a.lives)
-		usual = min(a.lives[len(a.lives)/2], maxAge)
+		if usual = min(a.lives[len(a.lives)/2], maxAge); len(a.lives) < sureLives && a.least > minAge {
+			usual = min(usual, time.Duration(2*float64(max(a.seen, minAge))/ageFactor))
+		}
 	}
 	// It falls by degrees, since a period in which few locks end may be a stall.
 	a.seen = min(max(time.Duration(ageFactor*float64(usual)), a.seen*3/4, minAge), maxAge)

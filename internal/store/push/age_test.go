@@ -38,3 +38,53 @@ func TestAnOldLockIsPushedRightAfterEachOfALargeClustersFences(t *testing.T) {
 		}
 	}
 }
+
+// A lock that waited for a hot key used to hold a calm cluster's checkpoint for the whole age, though several fences had seen it.
+func TestALargeClusterPushesALockSoonerOnceItHasOutlivedAGapBetweenFences(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ gap, usualLife, want time.Duration }{
+		{40 * ms, 0, 160 * ms},
+		{100 * ms, 0, 200 * ms},
+		{200 * ms, 0, 300 * ms},
+		{40 * ms, 160 * ms, 400 * ms},
+	} {
+		r := newRig()
+		r.SetClusterSize(400)
+		step := func() Work {
+			if r.now += tickInterval; r.now%c.gap == 0 {
+				r.fence = r.fence.Add(c.gap)
+			}
+			r.Ended(c.usualLife)
+			return r.Tick(r.fence, r.now)
+		}
+		for r.now < 2*time.Second {
+			step()
+		}
+		began := r.now
+		r.lock(r.fence, "a")
+		for len(step().Calls) == 0 && r.now-began < maxAge {
+		}
+		if got := r.now - began; got != c.want {
+			t.Errorf("with fences %s apart and lives of %s, a lock is pushed after %s, want %s", c.gap, c.usualLife, got, c.want)
+		}
+	}
+}
+
+func TestAFewSlowCommitsRaiseALargeClustersAgeOnlyByDegrees(t *testing.T) {
+	const life = 200 * time.Millisecond
+	after := func(periods, lives int) time.Duration {
+		var p Pusher
+		p.SetClusterSize(400)
+		for i := range periods {
+			for range lives {
+				p.Ended(life)
+			}
+			p.age.tick(time.Duration(i)*period, period)
+		}
+		return p.SeenAge()
+	}
+	full := time.Duration(ageFactor * float64(life))
+	if few, lasting, many := after(1, minLives), after(4, minLives), after(1, sureLives); few > 2*minAge || lasting != full || many != full {
+		t.Errorf("the age is %s after a few slow commits, %s once they last, and %s after many", few, lasting, many)
+	}
+}

@@ -61,9 +61,9 @@ type Observer interface {
 
 // Limits bound what a host holds. Tests shrink them to reach rare paths.
 type Limits struct {
-	// LogBytes bounds the entries kept for followers that lag. Beyond it, the
-	// furthest behind get snapshots.
-	LogBytes int
+	// LogBytes bounds the entries kept for one range's followers that lag, and with SpareLogBytes those of all
+	// ranges together. Beyond that, the furthest behind get snapshots.
+	LogBytes, SpareLogBytes int
 	// CopyBytes bounds, apart from those, the entries that are to follow snapshots. See copies.go.
 	CopyBytes int
 	// All replicas are saved once JournalBytes have been journalled, and one is by itself once

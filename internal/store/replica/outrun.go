@@ -14,6 +14,9 @@ func countOutrun(r *replica, byStore map[uint64]uint32) {
 		l.load.walked = true
 		return
 	}
+	if r.shared >= r.log.Base { // That holds for a voter too that has never answered this leader.
+		return
+	}
 	for _, id := range r.desc.Voters {
 		if id != r.id && !slices.ContainsFunc(l.followers, func(f follower) bool { return f.id == id && f.match >= r.log.Base }) {
 			byStore[pb.StoreOf(id)]++

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 )
 
 func TestALeaderCountsTheReplicasThatNeedASnapshot(t *testing.T) {
@@ -26,4 +27,23 @@ func TestALeaderCountsTheReplicasThatNeedASnapshot(t *testing.T) {
 	expect("once the log has been cut", 1)
 	c.heal()
 	expect("once it has had a snapshot", 0)
+}
+
+func TestALostLeaderIsNotOutrunWhileItsSuccessorHasAllThatItLacks(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.put("a")
+	c.run(time.Second)
+	c.isolate(1)
+	successor := c.replace(c.nodes[1], "a")
+	c.put("b")
+	c.run(3 * upkeepInterval)
+	if got := successor.host.upkeep.outrun[1]; got != 0 {
+		t.Fatalf("%d replicas count as outrun", got)
+	}
+	c.heal()
+	c.until("it has caught up", func() bool { return c.nodes[1].replica("a").applied == successor.replica("a").applied })
+	if c.nodes[1].host.Stats().SnapshotsInstalled > 0 {
+		t.Fatal("it did need a snapshot")
+	}
 }

@@ -22,6 +22,8 @@ type registry struct {
 	byID     map[uint64]*replica
 	byKey    *btree.BTreeG[*replica] // Those that have data, by start key.
 	logBytes int                     // Of all their logs.
+	// longestLog is the greatest size that one of those has grown to since they were last truncated.
+	longestLog int
 	// appendedBytes counts the entries that have come into those logs. unappliedBytes of them have yet to be applied.
 	appendedBytes, unappliedBytes int
 
@@ -172,6 +174,7 @@ func (reg *registry) rejoinStates(yield func(*rejoin.State) bool) {
 func (reg *registry) extend(r *replica, entries []*raftpb.Entry) {
 	grown := r.log.Append(entries)
 	reg.logBytes, reg.appendedBytes, reg.unappliedBytes = reg.logBytes+grown, reg.appendedBytes+grown, reg.unappliedBytes+grown
+	reg.longestLog = max(reg.longestLog, r.log.Bytes)
 }
 
 // truncate drops r's entries up to index from memory.

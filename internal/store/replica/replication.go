@@ -241,23 +241,35 @@ func (rep *replication) tendFollowers(r *replica) (again bool) {
 	return again || l.transferUntil != 0
 }
 
-// truncateLogs gives up on the followers that are furthest behind, if the logs are beyond
-// their limit, until they are well within it. Those of ranges that are being copied do not count.
+// truncateLogs gives up on followers that lag, if the logs are beyond their limits, until they are well within them. Those of
+// ranges that are being copied do not count. It frees only about a quarter of Limits.LogBytes at once, since that takes the loop's time.
 func (rep *replication) truncateLogs() {
 	copied, copyBytes := rep.copies.ranges()
-	if rep.replicas.logBytes-copyBytes <= rep.limits.LogBytes {
+	kept := func() int { return rep.replicas.logBytes - copyBytes }
+	one, all := rep.limits.LogBytes, rep.limits.LogBytes+rep.limits.SpareLogBytes
+	if kept() <= one || kept() <= all && rep.replicas.longestLog <= one {
 		return
 	}
-	var long []*replica
+	rep.replicas.longestLog = 0
+	// A log that has been cut before goes first. Its follower needs a snapshot anyway, so it must not crowd out those that are whole.
+	var cut, whole []*replica
 	rep.replicas.each(func(r *replica) {
-		if r.log.Base < r.applied && !slices.Contains(copied, r) {
-			long = append(long, r)
+		switch {
+		case r.log.Base >= r.applied || slices.Contains(copied, r):
+		case r.log.Bytes > one:
+			rep.replicas.truncate(r, r.applied)
+		case r.shared < r.log.Base:
+			cut = append(cut, r)
+		default:
+			whole = append(whole, r)
 		}
 	})
-	slices.SortStableFunc(long, func(a, b *replica) int { return cmp.Compare(b.log.Bytes, a.log.Bytes) })
-	for _, r := range long {
-		if rep.replicas.logBytes-copyBytes > rep.limits.LogBytes*3/4 {
-			rep.replicas.truncate(r, r.applied)
+	for _, logs := range [][]*replica{cut, whole} {
+		slices.SortStableFunc(logs, func(a, b *replica) int { return cmp.Compare(b.log.Bytes, a.log.Bytes) })
+		for _, r := range logs {
+			if kept() > all-one/4 {
+				rep.replicas.truncate(r, r.applied)
+			}
 		}
 	}
 }

@@ -320,3 +320,29 @@ func TestLateEchoesHaveNothingShedWhileTheLoadIsParts(t *testing.T) {
 		t.Errorf("echoes that came %s late made a delay of %s", echo, d)
 	}
 }
+
+func TestALinkThatIsAlwaysSlowStandsOutAmongPeersThatStall(t *testing.T) {
+	t.Parallel()
+	for name, lagTicks := range map[string]int{"ASlowLink": int(200 * time.Millisecond / TickInterval), "NoSlowLink": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := newRig(t, 3)
+			c.run(time.Second)
+			var underWay [][][]byte
+			for tick := range int(3 * peers.SilenceMemory / TickInterval) {
+				// Store 2 is heard late for a tenth of each second. All that store 3 sends takes lagTicks.
+				slow := c.link(3, 1)
+				c.link(2, 1).held, slow.held = time.Duration(tick)*TickInterval%time.Second < 100*time.Millisecond, true
+				c.run(TickInterval)
+				if underWay, slow.frames = append(underWay, slow.frames), nil; len(underWay) > lagTicks || tick%2 == 0 {
+					slow.frames, underWay = underWay[0], underWay[1:]
+				}
+				slow.held = false
+				c.turn()
+			}
+			seen := c.nodes[1].host.peers
+			if stalling, slow := seen.Get(2).Slow(), seen.Get(3).Slow(); stalling || slow != (lagTicks > 0) {
+				t.Fatalf("store 2 is slow: %t; store 3 is slow: %t", stalling, slow)
+			}
+		})
+	}
+}

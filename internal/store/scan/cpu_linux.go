@@ -16,6 +16,13 @@ func Work(f func()) time.Duration {
 	return coreTime() - before
 }
 
+// offCore runs f, and returns how long it has waited.
+func offCore(f func()) time.Duration {
+	began := time.Now()
+	worked := Work(f)
+	return time.Since(began) - worked
+}
+
 // coreTime returns how long the thread has been on a core.
 func coreTime() time.Duration {
 	var t unix.Timespec

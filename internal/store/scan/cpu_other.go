@@ -10,3 +10,6 @@ func Work(f func()) time.Duration {
 	f()
 	return time.Since(began)
 }
+
+// offCore runs f, and takes all of its time for waiting.
+func offCore(f func()) time.Duration { return Work(f) }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A key that takes missTime has waited for the disk. Its lane then starts up to laneFanOut more.
+	// A key that spends missTime off its core has waited for the disk. Its lane then starts up to laneFanOut more.
 	missTime   = 100 * time.Microsecond
 	laneFanOut = 6
 	// After a value of largeValueBytes no lane is started, since each holds a value.
@@ -54,18 +54,24 @@ func (l *Lanes) Previous(r engine.Reader, changes []change.Change, writtenBy tim
 	var failure atomic.Pointer[error]
 	var others sync.WaitGroup
 	untaken := func() int { return len(changes) - int(taken.Load()) }
+	var newest timestamp.TS
+	for _, c := range changes {
+		newest = max(newest, c.TS)
+	}
 	var lane func()
 	lane = func() {
 		var err error
-		versions := mvcc.NewGetter(r)
+		versions := mvcc.NewGetter(r, newest)
 		for err == nil && int(size.Load()) < maxBytes {
-			i, began := int(taken.Add(1))-1, time.Now()
+			i := int(taken.Add(1)) - 1
 			if i >= len(changes) {
 				break
 			}
-			found[i].Value, found[i].Applied, err = versions.ReplacedOf(changes[i].Key, changes[i].TS, writtenBy)
+			waited := offCore(func() {
+				found[i].Value, found[i].Applied, err = versions.ReplacedOf(changes[i].Key, changes[i].TS, writtenBy)
+			})
 			size.Add(int64(len(found[i].Value)))
-			if l != nil && len(found[i].Value) < largeValueBytes && time.Since(began) >= missTime {
+			if l != nil && len(found[i].Value) < largeValueBytes && waited >= missTime {
 				for range min(laneFanOut, untaken()-1) {
 					l.tryGo(&others, lane)
 				}

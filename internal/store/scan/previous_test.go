@@ -50,7 +50,7 @@ func TestALookupWaitsForTheDiskOnManyLanesAndOtherwiseUsesOne(t *testing.T) {
 	for _, c := range []struct {
 		wait time.Duration
 		want int
-	}{{0, keys}, {time.Millisecond, keys}, {time.Millisecond, 100}, {time.Millisecond, 1}} {
+	}{{0, keys}, {time.Second, keys}, {time.Second, 100}, {time.Second, 1}} {
 		synctest.Test(t, func(t *testing.T) {
 			view, began := e.View(), time.Now()
 			defer view.Close()

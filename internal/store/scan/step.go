@@ -6,6 +6,7 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -35,6 +36,10 @@ const (
 	versionBytes = 32
 	// Stepping over a version costs this many times less than copying it out.
 	skipDiscount = 4
+	// trailStepBytes is for each step of an [mvcc.Trail].
+	trailStepBytes = versionBytes / skipDiscount
+	// usualPreviousBytes is about what a previous value costs, with the search for it.
+	usualPreviousBytes = 1 << 10
 )
 
 // A Step reads from one snapshot until its allowance is spent.
@@ -43,11 +48,41 @@ type Step struct {
 	Partition change.Partition
 	// Allowance is the work left. While it is positive, a call makes progress.
 	Allowance int
+	// Slack is for the work that gives no output, which uses up the allowance only after this.
+	Slack int
+}
+
+func (s *Step) skip(cost int) {
+	spare := min(cost, s.Slack)
+	s.Slack, s.Allowance = s.Slack-spare, s.Allowance-(cost-spare)
 }
 
 // Changes visits the changes of p above from and at or below until, in order of
 // key and then of time. It reports whether it reached the end, and if not, the rest.
 func (s *Step) Changes(p Part, from, until timestamp.TS, visit func(change.Change)) (rest Part, done bool, err error) {
+	return s.changes(s.Partition.Contains, p, from, until, visit)
+}
+
+// NewTrail returns what [Step.Previous] needs, for any number of parts. It must be closed.
+func (s *Step) NewTrail(until timestamp.TS) *mvcc.Trail {
+	return mvcc.NewTrail(s.Reader, until, s.Allowance/usualPreviousBytes)
+}
+
+// Previous is Changes, with the value that each has replaced in place of its own. One that has replaced none is a delete.
+func (s *Step) Previous(trail *mvcc.Trail, p Part, from, until timestamp.TS, visit func(change.Change)) (rest Part, done bool, err error) {
+	var failure error
+	trail.Jump()
+	rest, done, err = s.changes(func([]byte) bool { return false }, p, from, until, func(c change.Change) {
+		value, steps, err := trail.Replaced(c.Key, c.TS)
+		failure = cmp.Or(failure, err)
+		visit(change.Change{TS: c.TS, Key: c.Key, Value: value, Delete: value == nil})
+		s.Allowance -= len(value)
+		s.skip(steps * trailStepBytes)
+	})
+	return rest, done, cmp.Or(failure, err)
+}
+
+func (s *Step) changes(withValue func(key []byte) bool, p Part, from, until timestamp.TS, visit func(change.Change)) (rest Part, done bool, err error) {
 	if s.Allowance <= 0 {
 		return p, false, nil
 	}
@@ -73,19 +108,19 @@ func (s *Step) Changes(p Part, from, until timestamp.TS, visit func(change.Chang
 			s.Allowance -= cost
 		case within || !bytes.Equal(v.Key, p.Span.Start):
 			// The first key's old versions are free, or a step could end where it began.
-			s.Allowance -= cost / skipDiscount
+			s.skip(cost / skipDiscount)
 		}
 		return true
 	}
 	sp := p.Span
 	if p.After > from {
 		first := span.Key(sp.Start)
-		if err := mvcc.Walk(s.Reader, first.Intersect(sp), p.After, until, each); err != nil || !done {
+		if err := mvcc.WalkSome(s.Reader, first.Intersect(sp), p.After, until, withValue, each); err != nil || !done {
 			return rest, done, err
 		}
 		sp.Start = first.End
 	}
-	err = mvcc.Walk(s.Reader, sp, from, until, each)
+	err = mvcc.WalkSome(s.Reader, sp, from, until, withValue, each)
 	return rest, done, err
 }
 

@@ -39,7 +39,7 @@ func write(t *testing.T, rng *rand.Rand) *written {
 		w.last = w.last.Add(time.Duration(rng.IntN(200))*time.Millisecond) + 1
 		v := mvcc.Version{Key: fmt.Appendf(nil, "%04d", k), TS: w.last, Start: w.last, Kind: mvcc.Put + mvcc.Kind(max(0, rng.IntN(10)-6))}
 		if v.Kind == mvcc.Put {
-			v.Value = make([]byte, rng.IntN(400))
+			v.Value = bytes.Repeat([]byte{byte(i)}, rng.IntN(400))
 		}
 		if new(mvcc.Writer).Write(e, v); v.Kind.IsChange() {
 			w.changes[k] = append(w.changes[k], change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == mvcc.Delete})

@@ -143,7 +143,10 @@ record Cluster(Control control, Stamps stamps, StoreLines lines, Owner owner, lo
           throw failure;
         }
         patience.lost = true;
-        waitMs *= code == Status.Code.DEADLINE_EXCEEDED ? 2 : 1;
+        if (code == Status.Code.DEADLINE_EXCEEDED) {
+          waitMs *= 2;
+          control.forgetRoutesBeside(route);
+        }
         control.forgetStore(store); // It may come back at another address.
         control.channel(to.address).resetConnectBackoff();
         why = failure;

@@ -117,12 +117,23 @@ final class Control {
         .ifPresentOrElse(peer -> routes.replace(key, route, new Route(route.range, peer)), () -> routes.remove(key, route));
   }
 
+  /** Spares the other ranges of a silent store a wait each. The requests that were waiting beside this one then forget nothing more. */
+  void forgetRoutesBeside(Route silent) {
+    if (routes.get(silent.range.getStartKey()) == silent) {
+      forgetRoutesTo(silent.leader.getStoreId());
+    }
+  }
+
+  private void forgetRoutesTo(long store) {
+    routes.values().removeIf(route -> route.leader.getStoreId() == store);
+  }
+
   String addressOf(long id) {
     String address = stores.get(id);
     if (address == null) {
       address = ask(0, to -> to.getStore(Pdpb.GetStoreRequest.newBuilder().setHeader(header).setStoreId(id).build())).getStore().getAddress();
       if (address.isEmpty()) {
-        routes.values().removeIf(route -> route.leader.getStoreId() == id);
+        forgetRoutesTo(id);
         throw new IllegalStateException("store " + id + " has no address");
       }
       stores.put(id, address);

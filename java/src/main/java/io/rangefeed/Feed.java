@@ -344,6 +344,9 @@ public final class Feed implements AutoCloseable {
     Position start = new Position(Long.parseLong(lines.header("Rangefeed-From")), lines.header("Rangefeed-History"));
     lineage = new Lineage(start, query.containsKey("snapshot") || lines.has("Rangefeed-Snapshot"));
     query.remove("if_new");
+    if (lines.has("Rangefeed-Warning")) {
+      System.getLogger("io.rangefeed").log(System.Logger.Level.WARNING, lines.header("Rangefeed-Warning"));
+    }
     position = lineage.inSnapshot ? null : start;
   }
 

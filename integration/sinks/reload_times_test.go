@@ -1,0 +1,162 @@
+//go:build integration
+
+package sinks
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
+)
+
+func (d reloadedDatabase) lastOrder() client.SinkReload {
+	found, err := d.feed.Sinks(d.t.Context(), d.name)
+	must(d.t, err)
+	return found.Sinks[0].Reloads[len(found.Sinks[0].Reloads)-1]
+}
+
+func TestALedgerThatIsBehindBillsTheTimeBeforeAnOrderAsItWas(t *testing.T) {
+	t.Parallel()
+	l, url := startLab(t), outside.StartPostgres(t).URL
+	d := reloadedDatabase{newReloadTrial(t, l, "behind", 100, "postgres", "--url", url, "--history", "--period", "1s", "--partitions=2"), connect(t, url)}
+	runTo := func(until client.Timestamp) {
+		d.sink("--until", until.String()).exits(0, "")
+		d.await(`SELECT max(until_ts) >= $1 FROM @_closed_periods`, int64(client.LastBefore(until.Time().Truncate(time.Second))))
+	}
+	fallBehind := func() client.Timestamp {
+		for _, id := range []int{10, 80} {
+			l.commit(t, d.key(id), invoiceOf(int(l.now(t)%100)))
+			l.awaitNextSecond(t)
+		}
+		return l.now(t)
+	}
+	d.declare(smallOnly)
+	d.sink("--until", l.now(t).String()).exits(0, "")
+	night := fallBehind()
+	d.declare(largeOmits)
+	d.order(0, "reload", "--tables", d.file)
+	ordered := d.lastOrder().Ordered
+	ruleAt := func(ts client.Timestamp) rule {
+		return map[bool]rule{true: smallOnly, false: largeOmits}[ts <= ordered]
+	}
+	for _, until := range []client.Timestamp{night, fallBehind()} {
+		runTo(until)
+		d.checkPeriods(ruleAt)
+	}
+
+	night = fallBehind()
+	d.order(0, "retire")
+	runTo(night)
+	d.checkPeriods(ruleAt)
+}
+
+func TestARestoredLedgerRepeatsNewRulesThatAMendHasFollowedWithinTheirPeriod(t *testing.T) {
+	t.Parallel()
+	l, server := startLab(t), outside.StartPostgres(t).URL
+	admin, url := connect(t, server), server[:strings.LastIndex(server, "/")]+"/live"
+	manage := func(statement string) {
+		eventually(t, func() error { _, err := admin.Exec(t.Context(), statement); return err })
+	}
+	manage(`CREATE DATABASE live`)
+	d := reloadedDatabase{reloadTrial: newReloadTrial(t, l, "mended", 100, "postgres", "--url", url, "--history", "--period", "8760h")}
+	sync := func() { d.sink("--until", l.now(t).String()).exits(0, "") }
+	d.declare(noRules)
+	sync()
+	manage(`CREATE DATABASE backup TEMPLATE live`)
+	d.conn = connect(t, url)
+	d.declare(smallOnly)
+	d.order(0, "reload", "--tables", d.file)
+	d.declare(noRules)
+	sync() // So the rules change later than they were ordered.
+	d.declare(smallOnly)
+	sync()
+	for i := range 2 {
+		d.order(0, "reload", "--prefix", d.key(i))
+		sync()
+	}
+	const history = `SELECT concat(count(*), ' ', min(ts), ' ', max(ts)) FROM @_invoices_changes`
+	given, err := d.ask(history)
+	must(t, err, d.conn.Close(t.Context()))
+
+	manage(`DROP DATABASE live`)
+	manage(`ALTER DATABASE backup RENAME TO live`)
+	d.conn = connect(t, url)
+	sync()
+	if again, err := d.ask(history); again != given || !strings.HasPrefix(given, fmt.Sprint(30, " ")) {
+		t.Errorf("the restored history has %s (%v), where the lost one had %s", again, err, given)
+	}
+}
+
+func TestANewSinkUnderADeletedNameHasNoneOfItsOrders(t *testing.T) {
+	t.Parallel()
+	l, server := startLab(t), outside.StartPostgres(t).URL
+	d := reloadedDatabase{newReloadTrial(t, l, "again", 10, "postgres", "--history", "--period", "1s"), connect(t, server)}
+	d.declare(noRules)
+	for _, database := range []string{"first", "second"} {
+		d.exec(`CREATE DATABASE ` + database)
+		sync := func() {
+			d.sink("--url", server[:strings.LastIndex(server, "/")+1]+database, "--until", l.now(t).String()).exits(0, "")
+		}
+		sync()
+		if said := l.run(t, 0, "show", d.name); strings.Contains(said, "The order of") {
+			t.Fatalf("in the database %s, before any order:\n%s", database, said)
+		}
+		d.order(0, "reload")
+		d.order(0, "retire")
+		l.awaitNextSecond(t)
+		l.awaitNextSecond(t) // So that a period closes, and the cluster keeps the order for good.
+		sync()
+		if last := d.lastOrder(); !last.Retire || last.At == 0 {
+			t.Fatalf("in the database %s, the last order is %+v", database, last)
+		}
+		l.run(t, 0, "delete", d.name)
+	}
+}
+
+func TestNewRulesThatLeaveABadVersionOutAreNoCorrectionOfIt(t *testing.T) {
+	t.Parallel()
+	l, url := startLab(t), outside.StartPostgres(t).URL
+	d := reloadedDatabase{newReloadTrial(t, l, "draft", 100, "postgres", "--url", url, "--history", "--period", "1s", "--dead-letter"), connect(t, url)}
+	sync := func(flags ...string) process { return d.sink(append(flags, "--until", l.now(t).String())...) }
+	d.declare(noRules)
+	sync().exits(0, "")
+	l.commit(t, d.key(7), `{"amount":70.5}`)
+	d.declare(smallOnly)
+	d.order(0, "reload", "--tables", d.file)
+	sync().exits(1, "has a dead letter from before them")
+	sync("--discard", d.key(7)).exits(1, "is not discarded while the store has it")
+	l.commit(t, d.key(7), invoiceOf(71))
+	sync("--discard", d.key(7)).exits(0, "has been reloaded")
+	d.compare("the table", d.read(`@_invoices`), d.expected(l.now(t), smallOnly))
+}
+
+func TestALedgerWithHashesIsVerifiedWithoutItsSecretAndRestoredOnlyWithIt(t *testing.T) {
+	t.Parallel()
+	l, server := startLab(t), outside.StartPostgres(t).URL
+	admin, url := connect(t, server), server[:strings.LastIndex(server, "/")]+"/live"
+	manage := func(statement string) {
+		eventually(t, func() error { _, err := admin.Exec(t.Context(), statement); return err })
+	}
+	manage(`CREATE DATABASE live`)
+	r := newReloadTrial(t, l, "hashed", 10, "postgres", "--url", url, "--history", "--period", "1s")
+	r.declare(noRules)
+	r.sink("--until", l.now(t).String()).exits(0, "")
+	manage(`CREATE DATABASE backup TEMPLATE live`)
+	r.declare(rule{text: `mask: {value.phone: hash}, `})
+	r.order(0, "reload", "--tables", r.file)
+	until := l.now(t).Add(2 * time.Second)
+	verify := []string{"verify", r.name, until.Time().Truncate(time.Second).UTC().Format(time.RFC3339), "--url", url, "--tables", r.file}
+	r.sink("--until", until.String()).exits(0, "has been reloaded")
+	l.run(t, 0, verify...)
+
+	manage(`DROP DATABASE live`)
+	manage(`ALTER DATABASE backup RENAME TO live`)
+	r.flags = slices.DeleteFunc(r.flags, func(flag string) bool { return flag == maskKey })
+	r.sink("--until", until.String(), "--mask-key", "another secret, and a long one").exits(1, "another RANGEFEED_MASK_KEY")
+	r.sink("--until", until.String(), maskKey).exits(0, "has been reloaded")
+	l.run(t, 0, verify...)
+}
