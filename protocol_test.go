@@ -5,7 +5,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +15,7 @@ import (
 	_ "github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// Each field, value of an enum and call that cluster version 3 lacks has a row in one of three tables.
+// Each field, value of an enum and call that cluster version 3 lacks has a row in one of these tables.
 // A new message needs none, since it travels only in a new field or a new call.
 
 // gated names the file in internal/ that keeps a node from sending or storing it before version 4.
@@ -83,6 +82,9 @@ var gated = map[string]string{
 	"PushResponse.Status.willing":        "control/decision_log.go",
 }
 
+// gatedFifth names the file in internal/ that keeps a node from sending or storing it before version 5.
+var gatedFifth = map[string]string{}
+
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.
 var ofClients = []string{
 	"FeedNode.zone",
@@ -91,7 +93,7 @@ var ofClients = []string{
 	"FeedNowResponse.recovered", "FeedNowResponse.recoveries_unknown",
 }
 
-// early are in use at version 3 as well, where the release before keeps or ignores them. Each records or guards an event
+// early are in use before their version as well, where the release before keeps or ignores them. Each records or guards an event
 // that cannot be made known later. Its row says what would go wrong without it, even after the upgrade was finalized.
 var early = map[string]string{
 	"ArchiveCarried.deleted":           "see SinksRecord.deleted",
@@ -153,7 +155,7 @@ func TestEachAdditionToTheProtocolSaysWhetherItWaitsForItsClusterVersion(t *test
 	if err != nil {
 		t.Fatal(err)
 	}
-	now, rows := protocol(), slices.Concat(slices.Collect(maps.Keys(gated)), ofClients, slices.Collect(maps.Keys(early)))
+	now, rows := protocol(), slices.Concat(slices.Collect(maps.Keys(gated)), slices.Collect(maps.Keys(gatedFifth)), ofClients, slices.Collect(maps.Keys(early)))
 	for line := range strings.Lines(string(released)) {
 		parent, had := strings.Fields(line)[0], strings.Fields(line)[1:]
 		for _, member := range had {
@@ -166,17 +168,18 @@ func TestEachAdditionToTheProtocolSaysWhetherItWaitsForItsClusterVersion(t *test
 			if i := slices.Index(rows, name); !slices.Contains(had, member) && i >= 0 {
 				rows = slices.Delete(rows, i, i+1)
 			} else if !slices.Contains(had, member) {
-				t.Errorf("%s is new: send and store it only from version.Fourth on, and give it a row in protocol_test.go", name)
+				t.Errorf("%s is new: send and store it only from version.Fifth on, and give it a row in protocol_test.go", name)
 			}
 		}
 	}
 	if len(rows) > 0 {
 		t.Errorf("these rows name nothing new, or are there twice: %v", rows)
 	}
-	looksAtVersion := regexp.MustCompile(`version\.Fourth`)
-	for name, file := range gated {
-		if source, err := os.ReadFile(filepath.Join("internal", file)); !looksAtVersion.Match(source) {
-			t.Errorf("%s does not look at the cluster version for %s: %v", file, name, err)
+	for constant, table := range map[string]map[string]string{"version.Fourth": gated, "version.Fifth": gatedFifth} {
+		for name, file := range table {
+			if source, err := os.ReadFile(filepath.Join("internal", file)); !strings.Contains(string(source), constant) {
+				t.Errorf("%s does not look at %s for %s: %v", file, constant, name, err)
+			}
 		}
 	}
 }

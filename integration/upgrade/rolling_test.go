@@ -13,8 +13,17 @@ import (
 
 func TestPromisesHoldWhileThePreviousReleaseIsSwappedBothWays(t *testing.T) {
 	t.Parallel()
+	swapBothWays(t, "f024a890")
+}
+
+func TestPromisesHoldWhileTheReleaseBeforeThatIsSwappedBothWays(t *testing.T) {
+	t.Parallel()
+	swapBothWays(t, "c8955f36")
+}
+
+func swapBothWays(t *testing.T, commit string) {
 	cfg := verify.Defaults()
-	cfg.Binary, cfg.PreviousBinary, cfg.Progress = clustertest.Binary(t), binaryOf(t, "c8955f36"), t.Output()
+	cfg.Binary, cfg.PreviousBinary, cfg.Progress = clustertest.Binary(t), binaryOf(t, commit), t.Output()
 	cfg.Seed, cfg.Duration, cfg.Patience, cfg.Rate, cfg.Stores = 1, time.Second, 2*time.Minute, 50, 3
 	cfg.Faults, cfg.Hostile, cfg.Trial = []string{"reshape"}, nil, false
 	v, err := verify.Run(t.Context(), cfg)

@@ -34,7 +34,7 @@ func check(t *testing.T, err error) {
 var builds = map[string]func() (string, error){}
 
 func init() {
-	for _, commit := range []string{"f9a35a2", "ee6a5eae", "d2c6d7c4", "c8955f36"} {
+	for _, commit := range []string{"f9a35a2", "ee6a5eae", "d2c6d7c4", "c8955f36", "f024a890"} {
 		builds[commit] = sync.OnceValues(func() (string, error) { return build(commit) })
 	}
 }
@@ -222,7 +222,7 @@ func upgradeFrom(t *testing.T, o origin) {
 	if o.first != o.last {
 		s.restart(old)
 	}
-	advice, refusal := version.StopAll, "run a release that supports version 4"
+	advice, refusal := version.StopAll, "run a release that supports version 5"
 	if o.version == version.None {
 		advice, refusal = "run the same release", "from before cluster versions"
 	}

@@ -1,7 +1,7 @@
 // Package version says which formats the nodes of a cluster use, on the network and on disk.
 //
 // One number, the cluster version, stands for all of those formats. Control keeps the active version.
-// A binary supports the newest version of the release before it too, so the nodes of two successive releases can
+// A binary supports the newest versions of the two releases before it too, so the nodes of those releases can
 // work together. Consumers and writers take no part in this: their protocols only gain fields.
 //
 // # Invariants
@@ -39,9 +39,11 @@ const (
 	Recorded
 	// Fourth adds the records that control keeps for a sink, such as its discards.
 	Fourth
+	// Fifth adds further facts to those records and to others, such as which ledger an order belongs to.
+	Fifth
 
 	// Latest is the newest version that this binary supports.
-	Latest = Fourth
+	Latest = Fifth
 )
 
 // A Range is the versions from Oldest to Newest, inclusive.
@@ -52,14 +54,13 @@ type Range struct {
 
 // Supported returns the versions in which this binary can run.
 func Supported() Range {
-	newest := Latest
 	if poseAs == "previous" {
-		newest--
+		return Range{Recorded, Recorded}
 	}
-	return Range{Recorded, newest}
+	return Range{Recorded, Latest}
 }
 
-// poseAs is set by the linker, only for tests of upgrades. They need a build that stands for the previous release.
+// poseAs is set by the linker, only for tests of upgrades. They need a build that stands for the oldest release that can run beside this one.
 var poseAs string
 
 // Has reports whether v is in the range.

@@ -75,10 +75,10 @@ func TestTheRunbooksUpgradeHasAWayBackUntilItIsFinalized(t *testing.T) {
 	}
 	s.followRunbook("Upgrade each node", store, previous)
 	s.awaitProbe(store, "/readyz", 200)
-	hasVersion(version.Latest - 1)
+	hasVersion(version.Supported().Oldest)
 	var upgrade struct{ Pending []string }
 	s.must(json.Unmarshal(s.rangefeed(0, "upgrade", "status", "--json"), &upgrade))
-	shown := fmt.Sprintf(`"newest_version":%d,"nodes":[%q]`, version.Latest-1, store.Addr())
+	shown := fmt.Sprintf(`"newest_version":%d,"nodes":[%q]`, version.Supported().Oldest, store.Addr())
 	if len(upgrade.Pending) != 1 || upgrade.Pending[0] != store.Addr() {
 		t.Errorf("the nodes that are left are %v", upgrade.Pending)
 	}
@@ -92,7 +92,7 @@ func TestTheRunbooksUpgradeHasAWayBackUntilItIsFinalized(t *testing.T) {
 
 	s.followRunbook("Upgrade each node", store, "")
 	s.awaitProbe(store, "/readyz", 200)
-	hasVersion(version.Latest - 1)
+	hasVersion(version.Supported().Oldest)
 	s.followRunbook("Finalize an upgrade", store, "")
 	hasVersion(version.Latest)
 	after := s.commit("invoice/2", "b")

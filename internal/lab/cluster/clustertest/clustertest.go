@@ -27,7 +27,7 @@ func Binary(t testing.TB) string {
 	return mustBuild(t, buildCurrent)
 }
 
-// PreviousBinary returns one that stands for the previous release, since it does not support the newest cluster version.
+// PreviousBinary returns one that stands for an earlier release, since it supports only the oldest cluster version that this one does.
 func PreviousBinary(t testing.TB) string {
 	t.Helper()
 	return mustBuild(t, buildPrevious)
