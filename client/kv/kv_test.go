@@ -41,13 +41,13 @@ func TestCommitsGetPastASilentStoreAndASilentOracle(t *testing.T) {
 		defer cancel()
 		round++
 		watch, value := stall.Start(t), fmt.Append(nil, round)
-		watch.Retry(time.Second, func() error { // A failover and such a stall can use up its time to live.
-			txn, err := db.Begin()
-			if err != nil {
-				return err
-			}
-			return errors.Join(txn.Set([]byte("k"), value), txn.Commit(ctx))
-		})
+		txn, err := db.Begin()
+		if err == nil {
+			err = errors.Join(txn.Set([]byte("k"), value), txn.Commit(ctx))
+		}
+		if err != nil {
+			t.Fatalf("%s: %v", when, err)
+		}
 		if watch.Elapsed() > limit {
 			t.Fatalf("%s: it took %s", when, watch.Elapsed())
 		}

@@ -11,12 +11,10 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
-	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 func TestAnOverwriteConflictsOnlyIfItsKeyIsAlsoSetOrLocked(t *testing.T) {
 	s := startSite(t, cluster.Config{})
-	watch := stall.Start(t)
 	db, _ := s.connect(t, kv.Sequenced, nil)
 	key, mine := []byte("a"), puts("mine", "a")[0]
 	afterRival := func(stage func(*kv.Txn) error) error {
@@ -37,9 +35,7 @@ func TestAnOverwriteConflictsOnlyIfItsKeyIsAlsoSetOrLocked(t *testing.T) {
 			t.Errorf("a key that was %s got %v", name, err)
 		}
 	}
-	watch.Retry(stall.Least, func() error { // On a crowded machine it may fall back to two phases, where it conflicts.
-		return afterRival(func(txn *kv.Txn) error { return txn.Overwrite(mine) })
-	})
+	succeed(t, afterRival(func(txn *kv.Txn) error { return txn.Overwrite(mine) }))
 	expectValues(t, db, map[string]string{"a": "mine"})
 }
 

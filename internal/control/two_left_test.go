@@ -11,7 +11,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 // No successor could write its claim before the oracle is back, and a change would put every open commit in doubt.
@@ -44,19 +43,16 @@ func TestWithAControlNodeAwayTheOracleKeepsItsOfficeThroughStallsButNotItsDeath(
 	time.Sleep(3 * time.Second) // It must have been silent for that long. A longer wait does no harm.
 
 	// The node that wakes may win etcd's election or lose it, and only the loser's office was ever in danger.
-	stall.Start(t).Retry(time.Second, func() error {
-		oracle, before := findOracle(), claims()
-		for range 8 {
-			oracle.Pause()
-			time.Sleep(time.Second)
-			oracle.Resume()
-			time.Sleep(time.Second)
-		}
-		if findOracle(); claims() > before {
-			return fmt.Errorf("the oracle has changed %d times", claims()-before)
-		}
-		return nil
-	})
+	oracle, before := findOracle(), claims()
+	for range 8 {
+		oracle.Pause()
+		time.Sleep(time.Second)
+		oracle.Resume()
+		time.Sleep(time.Second)
+	}
+	if findOracle(); claims() > before {
+		t.Fatalf("the oracle has changed %d times", claims()-before)
+	}
 
 	findOracle().Kill()
 	check(t, away.Start())

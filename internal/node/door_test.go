@@ -29,7 +29,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
-	"github.com/rangefeed/rangefeed/internal/lab/stall"
 	"github.com/rangefeed/rangefeed/internal/version"
 )
 
@@ -380,19 +379,16 @@ func TestHTTPHeadersAndBodiesAreBounded(t *testing.T) {
 // A reader takes a reply that is cut short for a failure of the node, and would ask again for ever.
 func TestTheRefusalOfAnOverlongRequestArrivesWhole(t *testing.T) {
 	n := start(t, Config{})
-	stall.Start(t).Retry(stall.Least, func() error {
-		c := connect(t, n)
-		defer c.Close()
-		fmt.Fprintf(c, "GET /healthz?prefix=%s HTTP/1.1\r\nHost: localhost\r\n\r\n", strings.Repeat("a", 2*maxHeaderBytes))
-		resp, err := http.ReadResponse(bufio.NewReader(c), nil)
-		if err == nil {
-			_, err = io.ReadAll(resp.Body)
-		}
-		if err == nil && resp.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
-			t.Fatalf("the request got %s", resp.Status)
-		}
-		return err
-	})
+	c := connect(t, n)
+	defer c.Close()
+	fmt.Fprintf(c, "GET /healthz?prefix=%s HTTP/1.1\r\nHost: localhost\r\n\r\n", strings.Repeat("a", 2*maxHeaderBytes))
+	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err = io.ReadAll(resp.Body); err != nil || resp.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+		t.Fatalf("the request got %s, %v", resp.Status, err)
+	}
 }
 
 // However many calls a flood has sent, few are runnable at once, and so the oracle's goroutines get their turns.

@@ -51,16 +51,16 @@ func namesHotKey(s client.StoreStatus) bool {
 	return s.HotKey != nil && bytes.Equal(s.HotKey.Key, theHotKey())
 }
 
-// writeHotKey starts a transaction on the hot key and two new ones. The channel
-// gets whether it committed. The hot key is in the middle of the keyspace, so that
+// writeHotKey starts a transaction on the hot key and two new ones, and closes the
+// channel when it has ended. The hot key is in the middle of the keyspace, so that
 // it is the primary of a quarter of them and a secondary of the rest.
-func (st *stage) writeHotKey(m *meddler, window string) <-chan bool {
+func (st *stage) writeHotKey(m *meddler, window string) <-chan struct{} {
 	tables := []string{workload.Bids, workload.Tracks}
 	writes := m.beside(randomKey(tables[rand.IntN(2)]), randomKey(tables[rand.IntN(2)]))
 	hot := lean.Write{Key: theHotKey(), Value: fmt.Appendf(nil, `{"last":%q}`, writes[0].Key)}
-	committed := make(chan bool, 1)
+	ended := make(chan struct{})
 	m.start(&lean.Txn{Writes: append(writes, hot), Once: true}, func(r lean.Result) {
-		committed <- r.Outcome == lean.Committed
+		defer close(ended)
 		if r.Outcome == lean.Committed {
 			st.note(window+factHotWon, 1)
 			st.mu.Lock()
@@ -68,7 +68,7 @@ func (st *stage) writeHotKey(m *meddler, window string) <-chan bool {
 			st.hotCommits[int(st.now()/result.Second)]++
 		}
 	})
-	return committed
+	return ended
 }
 
 // offerToHotKey begins transactions on a fixed schedule. Each has only the client's own retries.
@@ -84,22 +84,17 @@ func (st *stage) offerToHotKey(ctx context.Context, window string, how Writing) 
 }
 
 // loopOnHotKey has each writer begin a transaction as soon as its last has committed or failed.
-// The first goes on beyond the window until one of them has committed, so that a stall cannot make the scenario leave that out.
 func (st *stage) loopOnHotKey(ctx context.Context, window string, writers int) error {
 	return st.meddleBy(ctx, Writing{Stock: true}, func(m *meddler) {
-		lasting, cancel := st.untilGivingUp(ctx)
-		defer cancel()
 		var wg sync.WaitGroup
 		var begun atomic.Int64
-		var won atomic.Bool
-		for i := range writers {
+		for range writers {
 			wg.Go(func() {
-				for ctx.Err() == nil || i == 0 && !won.Load() && lasting.Err() == nil {
+				for ctx.Err() == nil {
 					begun.Add(1)
 					select {
-					case committed := <-st.writeHotKey(m, window):
-						won.CompareAndSwap(false, committed)
-					case <-lasting.Done():
+					case <-st.writeHotKey(m, window):
+					case <-ctx.Done():
 					}
 				}
 			})

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
-	stalls "github.com/rangefeed/rangefeed/internal/lab/stall"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
 )
 
@@ -123,20 +121,17 @@ func TestTheHarshScenariosPlayAndAreChecked(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			stalls.Start(t).Retry(time.Second, func() error { // That is half of a window, and a third of a lock's life.
-				sc, cfg := briefly(t, name)
-				r, err := Run(t.Context(), sc, cfg, io.Discard)
-				if err != nil {
-					t.Fatal(err)
-				}
-				if !strings.Contains(r.Summary, "History clean") || !strings.HasSuffix(r.String(), r.Summary) {
-					t.Fatal(r)
-				}
-				if !played(&summary{Report: r, before: r.Windows[1]}) {
-					return fmt.Errorf("the scenario has not played: %s", r)
-				}
-				return nil
-			})
+			sc, cfg := briefly(t, name)
+			r, err := Run(t.Context(), sc, cfg, io.Discard)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !strings.Contains(r.Summary, "History clean") || !strings.HasSuffix(r.String(), r.Summary) {
+				t.Fatal(r)
+			}
+			if !played(&summary{Report: r, before: r.Windows[1]}) {
+				t.Errorf("the scenario has not played: %s", r)
+			}
 		})
 	}
 }

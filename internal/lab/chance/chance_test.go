@@ -4,7 +4,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"testing/fstest"
 )
 
 type overheard struct {
@@ -44,23 +43,14 @@ type namesake struct {
 
 func (n namesake) Name() string { return n.name }
 
-func TestTheSeedFollowsFromTheSourcesAndTheName(t *testing.T) {
-	t.Setenv(variable, "")
-	choose := func(source, page, name string) (choice uint64) {
-		entry, err := FromSources(fstest.MapFS{"a/b.go": {Data: []byte(source)}, "README.md": {Data: []byte(page)}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		key, value, _ := strings.Cut(entry, "=")
-		t.Setenv(key, value)
+func TestTheSeedFollowsFromTheNameAlone(t *testing.T) {
+	key, value, _ := strings.Cut(ByName, "=")
+	t.Setenv(key, value)
+	choose := func(name string) (choice uint64) {
 		t.Run("", func(t *testing.T) { choice = Of(namesake{t, name}).Uint64() })
 		return choice
 	}
-	first := choose("package a", "A page", "TestA")
-	if choose("package a", "Another page", "TestA") != first {
-		t.Error("the same sources and name gave another seed")
-	}
-	if choose("package b", "A page", "TestA") == first || choose("package a", "A page", "TestB") == first {
-		t.Error("other sources, or another name, gave the same seed")
+	if first := choose("TestA"); choose("TestA") != first || choose("TestB") == first {
+		t.Error("one name gave two seeds, or two names gave one")
 	}
 }

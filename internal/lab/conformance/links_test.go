@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
-	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 // A rack has one control node, and the stores that cluster.Config gives it.
@@ -119,15 +117,12 @@ func TestTheFeedGoesOnAcrossABrokenLinkBetweenUnevenRacks(t *testing.T) {
 	settled := func() bool {
 		return !slices.ContainsFunc(s.Controls, func(n *cluster.Node) bool { return s.awaitLink(n, link).Oracle != third.control.Addr() })
 	}
-	stall.Start(t).Retry(stall.Least, func() error {
-		s.eventually("each control node in turn names the link, and that oracle", settled)
-		for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
-			if !settled() {
-				return errors.New("the oracle has moved again")
-			}
+	s.eventually("each control node in turn names the link, and that oracle", settled)
+	for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
+		if !settled() {
+			t.Fatal("the oracle has moved again")
 		}
-		return nil
-	})
+	}
 	if out := string(s.rangefeed(0, "status")); !strings.Contains(out, "BROKEN between") || strings.Contains(out, "no quorum") {
 		t.Errorf("status says:\n%s", out)
 	}
@@ -140,25 +135,19 @@ func TestACaptureNodeThatMissesALeaderBlamesTheLinkUntilThatStoreDies(t *testing
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 2})
 	id := s.storeID(s.Stores[0])
 	link := fmt.Sprintf("between capture node %s and store %d", s.Captures[0].Addr(), id)
-	mend := func() {}
-	// After a stall of the machine, another cause may be given for a moment. The link is then mended, and cut again.
-	stall.Start(t).Retry(stall.Least, func() error {
-		mend()
-		s.awaitStatus(s.Controls[0], "all is well", func(status *client.ClusterStatus) bool { return status.Ready && len(status.BrokenLinks) == 0 })
-		s.place(`transfer {"key":"a","to":%d}`, id)
-		mend = sever(rig, namesOf(s.Captures[:1]), namesOf(s.Stores[:1]))
-		blamed := slices.ContainsFunc(s.awaitLink(s.Controls[0], link).Captures, func(c client.CaptureStatus) bool {
-			t.Logf("status says that %s is held by %+v", c.Address, c.HeldBy)
-			return c.Address == s.Captures[0].Addr() && c.HeldBy != nil && c.HeldBy.Cause == "broken_link" && c.HeldBy.Store == uint64(id)
-		})
-		if !blamed {
-			return errors.New("the first status that names the link does not blame it")
-		}
-		if h := s.feed("from=%d", s.now()).await("heartbeat").HeldBy; h == nil || h.Cause != "broken_link" || h.Store != id {
-			return fmt.Errorf("the next heartbeat says that the checkpoint is held by %+v", h)
-		}
-		return nil
+	s.awaitStatus(s.Controls[0], "all is well", func(status *client.ClusterStatus) bool { return status.Ready && len(status.BrokenLinks) == 0 })
+	s.place(`transfer {"key":"a","to":%d}`, id)
+	sever(rig, namesOf(s.Captures[:1]), namesOf(s.Stores[:1]))
+	blamed := slices.ContainsFunc(s.awaitLink(s.Controls[0], link).Captures, func(c client.CaptureStatus) bool {
+		t.Logf("status says that %s is held by %+v", c.Address, c.HeldBy)
+		return c.Address == s.Captures[0].Addr() && c.HeldBy != nil && c.HeldBy.Cause == "broken_link" && c.HeldBy.Store == uint64(id)
 	})
+	if !blamed {
+		t.Fatal("the first status that names the link does not blame it")
+	}
+	if h := s.feed("from=%d", s.now()).await("heartbeat").HeldBy; h == nil || h.Cause != "broken_link" || h.Store != id {
+		t.Fatalf("the next heartbeat says that the checkpoint is held by %+v", h)
+	}
 	s.eventually("the page names the link", func() bool { return strings.Contains(s.text(s.control, "/overview"), link) })
 	s.Stores[0].Kill()
 	s.Stores[1].Kill()

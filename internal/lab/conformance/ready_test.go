@@ -2,20 +2,18 @@ package conformance
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/stall"
 )
 
 func TestReadyDoesNotFlickerWhileLeadersAreHandedOver(t *testing.T) {
 	const lanes, rangesPerLane, samples = 4, 50, 30
 	s := startSite(t, cluster.Config{Captures: 1})
-	admin, watch := s.admin(s.control), stall.Start(t)
+	admin := s.admin(s.control)
 	var keys [][]byte
 	for i := range lanes * rangesPerLane {
 		keys = append(keys, fmt.Appendf(nil, "%04d", i))
@@ -38,14 +36,10 @@ func TestReadyDoesNotFlickerWhileLeadersAreHandedOver(t *testing.T) {
 		})
 	}
 	s.eventually("leaders are moving", func() bool { return transfers.Load() > lanes })
-	// On starved cores a store can really be behind or unheard for a while. The count then begins again.
-	watch.Retry(stall.Least, func() error {
-		before, ctx := transfers.Load(), s.context()
-		for i := 0; i < samples || transfers.Load()-before < samples; i++ {
-			if status, err := admin.Status(ctx); err != nil || !status.Ready {
-				return errors.Join(fmt.Errorf("not ready after %d samples and %d transfers", i, transfers.Load()-before), err)
-			}
+	before, sampling := transfers.Load(), s.context()
+	for i := 0; i < samples || transfers.Load()-before < samples; i++ {
+		if status, err := admin.Status(sampling); err != nil || !status.Ready {
+			t.Fatalf("not ready after %d samples and %d transfers: %v", i, transfers.Load()-before, err)
 		}
-		return nil
-	})
+	}
 }

@@ -73,17 +73,15 @@ func (s site) readsOneChange(cfg client.Config, from, until ts) {
 	}
 }
 
-// commitsOneValue requires that a client which is opened now commits a value at its first try, unless the machine stalls.
+// commitsOneValue requires that a client which is opened now commits a value at its first try.
 func (s site) commitsOneValue(size int) {
 	s.Helper()
-	stall.Start(s.T).Retry(time.Second, func() error {
-		db, err := kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()})
-		s.must(err)
-		s.Cleanup(func() { db.Close() })
-		txn, err := db.Begin()
-		s.must(err)
-		return errors.Join(txn.Set([]byte("doc"), []byte(strings.Repeat("x", size))), txn.Commit(s.context()))
-	})
+	db, err := kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()})
+	s.must(err)
+	s.Cleanup(func() { db.Close() })
+	txn, err := db.Begin()
+	s.must(err)
+	s.must(errors.Join(txn.Set([]byte("doc"), []byte(strings.Repeat("x", size))), txn.Commit(s.context())))
 }
 
 func TestALargeValueReachesCaptureOverANarrowLink(t *testing.T) {

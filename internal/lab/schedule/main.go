@@ -4,7 +4,7 @@
 //
 // Each test is a process of its own. All of them wait in one queue, longest first, and a test starts
 // only when the cores that it needs are free. costs.txt says how long each takes and how many cores it
-// uses. The tests that judge real time run last, one after another, with nothing beside them.
+// uses. The tests that judge real time run last, on a quiet machine. No test is run twice.
 //
 //	go run ./internal/lab/schedule -suites unit,integration [-run PATTERN] [PACKAGES]
 package main
@@ -89,14 +89,10 @@ func schedule(ctx context.Context) (err error) {
 	if len(tests) == 0 {
 		return errors.New("no test matches")
 	}
-	seeds, err := chance.FromSources(os.DirFS("."))
-	if err != nil {
-		return err
-	}
 
 	tests = slices.Repeat(tests, *count)
 	report := newReport(os.Stdout, tests)
-	r := runner{scratch: scratch, subtests: subtests, env: []string{built, seeds}}
+	r := runner{scratch: scratch, subtests: subtests, env: []string{built, chance.ByName}}
 	runQueue(ctx, tests, costs, runtime.NumCPU(), func(t test) { report.add(r.run(ctx, t)) })
 	if ctx.Err() != nil {
 		return errors.New("interrupted")

@@ -48,9 +48,6 @@ func (r *report) add(res result) {
 		p.failed++
 		fmt.Fprintf(r.out, "=== FAILED after %.0f s: %s: %v\n%s\n", res.seconds, res.key(), res.err, res.output)
 	}
-	if res.again {
-		fmt.Fprintf(r.out, "The race detector crashed in %s, so that was run again on one thread.\n", res.key())
-	}
 	res.output = append([]byte(nil), res.output[:min(len(res.output), repeatedBytes)]...)
 	r.results = append(r.results, res)
 	if p.ended == p.all {

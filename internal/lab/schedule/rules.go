@@ -19,6 +19,8 @@ var startsClusters = regexp.MustCompile(`^\./(client|client/kv|cmd/rangefeed|doc
 type needs struct {
 	// timed tests judge real time, so they have the machine to themselves, and a real disk.
 	timed bool
+	// quiet tests judge real time too, but leave most cores idle. They run beside each other, and beside nothing else.
+	quiet bool
 	// disk tests need a real file system. The files of all others are in memory, where no test's syncs delay another's.
 	disk bool
 	// threads bounds a test that would fill all the cores that it is given.
@@ -48,6 +50,20 @@ var rules = []rule{
 	{integration, "./internal/lab/verify", "TestACrampedCaptureNodeDeliversTheLargestTransactions", needs{timed: true}},
 	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{timed: true}},
 	{integration, "./internal/lab/surge", "TestSkewedKeysCalmAfterARackIsLost", needs{timed: true}},
+	{unit, "./internal/lab/bench", "TestTheHarshScenariosPlayAndAreChecked", needs{timed: true}},
+
+	{unit, "./client/kv", "TestCommitsGetPastASilentStoreAndASilentOracle", needs{quiet: true}},
+	{unit, "./client/kv", "TestAnOverwriteConflictsOnlyIfItsKeyIsAlsoSetOrLocked", needs{quiet: true}},
+	{unit, "./internal/control", "TestWithAControlNodeAwayTheOracleKeepsItsOfficeThroughStallsButNotItsDeath", needs{quiet: true}},
+	{unit, "./internal/node", "TestTheRefusalOfAnOverlongRequestArrivesWhole", needs{quiet: true}},
+	{unit, "./internal/lab/conformance", "TestReadyDoesNotFlickerWhileLeadersAreHandedOver", needs{quiet: true}},
+	{unit, "./internal/lab/conformance", "TestTheFeedGoesOnAcrossABrokenLinkBetweenUnevenRacks", needs{quiet: true}},
+	{unit, "./internal/lab/conformance", "TestACaptureNodeThatMissesALeaderBlamesTheLinkUntilThatStoreDies", needs{quiet: true}},
+	{unit, "./internal/lab/conformance", "TestOurWriterCommitsWithARoundTripOf300Milliseconds", needs{quiet: true}},
+	{unit, "./internal/lab/conformance", "TestOurWriterCommitsALargeValueOverANarrowLink", needs{quiet: true}},
+	{unit, "./internal/lab/verify", "TestPromisesHoldUnderOverlappingFaults", needs{quiet: true}},
+	{integration, "./internal/lab/verify", "TestPromisesHoldUnderOverlappingFaultsOnTwoCores", needs{quiet: true}},
+	{integration, "./internal/lab/verify", "TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores", needs{quiet: true}},
 
 	{unit, "./internal/disk", "*", needs{disk: true}},
 	{unit, "./internal/node", "TestOnlyACopyOfADirectoryIsTakenForOne", needs{disk: true}},
@@ -58,8 +74,6 @@ var rules = []rule{
 
 	{unit, "./internal/lab/sim", "*", needs{threads: 6}},
 	{integration, "./internal/lab/sim", "*", needs{threads: 6}},
-	// With more threads, this one often breaks the race detector. See detectorBroke. In the unit suite it has them all.
-	{race, "./internal/sink", "TestWorkersHandPartitionsOver", needs{threads: 1}},
 
 	// These two are in the unit suite too. Here the tutorial has the outside systems, and the simulation further seeds.
 	{integration, "./docs", "TestTheCommandsOfTheTutorialPrintWhatItShows", needs{}},

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,8 +25,6 @@ type result struct {
 	cost
 	err    error
 	output []byte
-	// again says that the race detector broke, and that this is the result of a second run on one thread.
-	again bool
 }
 
 type runner struct {
@@ -36,31 +33,7 @@ type runner struct {
 	subtests string // A pattern, or empty for all.
 }
 
-var (
-	// A fault in Go code is reported as a panic, and not by a line that begins with the signal.
-	detectorsCrash = regexp.MustCompile(`(?m)^(ThreadSanitizer: CHECK failed|SIGSEGV: segmentation violation)`)
-	verdict        = regexp.MustCompile(`DATA RACE|--- FAIL|panic: |fatal error: `)
-)
-
-// detectorBroke reports whether the race detector itself has crashed, before the test had shown any fault.
-// Go 1.26 gives all timers of a bubble of synctest one state in the detector, and two threads that
-// fire timers at once corrupt it (golang.org/issue/78156). That cannot happen on one thread.
-func (res result) detectorBroke() bool {
-	return res.suite == race.name && res.err != nil && res.threads != 1 && detectorsCrash.Match(res.output) && !verdict.Match(res.output)
-}
-
-// run runs a test once. Only a crash of the race detector, which is no verdict, earns another run.
 func (r runner) run(ctx context.Context, t test) result {
-	res := r.runProcess(ctx, t)
-	if res.detectorBroke() {
-		t.threads = 1
-		res = r.runProcess(ctx, t)
-		res.again = true
-	}
-	return res
-}
-
-func (r runner) runProcess(ctx context.Context, t test) result {
 	parent := r.scratch.memory
 	if t.timed || t.disk {
 		parent = r.scratch.disk

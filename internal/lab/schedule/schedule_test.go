@@ -32,7 +32,7 @@ func TestTheQueueRunsEachTestOnceWithinTheCores(t *testing.T) {
 			random, all := chance.Of(t), costs{}
 			var tests []test
 			for i := range 300 {
-				one := test{name: fmt.Sprint(i), needs: needs{timed: i%50 == 0}}
+				one := test{name: fmt.Sprint(i), needs: needs{timed: i%50 == 0, quiet: i%25 == 1}}
 				tests, all[one.key()] = append(tests, one), cost{float64(1 + random.IntN(100)), 40 * random.Float64() * random.Float64() * random.Float64()}
 			}
 			var mu sync.Mutex
@@ -46,23 +46,26 @@ func TestTheQueueRunsEachTestOnceWithinTheCores(t *testing.T) {
 			})
 
 			// A test that would use more than the whole pool books all of it.
-			most := float64(size) * bookable / wholeCore
 			ran := map[string]bool{}
 			for _, a := range turns {
+				most, tooBusy := float64(size)*bookable/wholeCore, 0.8*float64(size)
+				if a.quiet {
+					most, tooBusy = float64(size)*bookableWhenQuiet/wholeCore, 0.3*float64(size)
+				}
 				ran[a.name] = true
 				busy := 0.0
 				for _, b := range turns {
-					if a.name != b.name && a.meets(b) && a.timed {
+					if a.name != b.name && a.meets(b) && (a.timed || a.quiet != b.quiet) {
 						t.Errorf("on %d cores, the timed test %s ran beside %s", size, a.name, b.name)
 					}
 					if a.meets(b) && !b.began.After(a.began) {
 						busy += min(all.of(b.test).cores, most)
 					}
-					if !a.timed && !b.timed && a.began.Before(b.began) && all.of(a.test).seconds < all.of(b.test).seconds {
+					if !a.timed && !b.timed && a.quiet == b.quiet && a.began.Before(b.began) && all.of(a.test).seconds < all.of(b.test).seconds {
 						t.Errorf("on %d cores, %s began before the longer %s", size, a.name, b.name)
 					}
 				}
-				if busy > 0.8*float64(size) {
+				if busy > tooBusy && !a.timed || busy > 0.8*float64(size) {
 					t.Errorf("%s began with %.1f of %d cores in use", a.name, busy, size)
 				}
 			}
@@ -167,4 +170,28 @@ func TestEveryKindOfTestIsFoundAndEveryFailureIsReported(t *testing.T) {
 	if err := report.finish(nil); err == nil || !strings.HasSuffix(out.String(), "\n3 passed, 8 failed\n") || !strings.Contains(out.String(), "the reason") {
 		t.Errorf("the report gave %v, and:\n%s", err, &out)
 	}
+}
+
+// With building and linting, which take about 200 s, a whole run then ends within 45 minutes.
+func TestTheRecordedCostsFitIntoAWholeRun(t *testing.T) {
+	const cores, most = 32, 2500 * time.Second
+	all, err := readCosts(filepath.Base(costsFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tests []test
+	for key := range all {
+		if words := strings.Fields(key); !strings.Contains(words[2], "/") {
+			tests = append(tests, test{suite: words[0], dir: words[1], name: words[2]})
+		}
+	}
+	tests, _ = applyRules(tests, rules, nil, false)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		runQueue(t.Context(), tests, all, cores, func(one test) { time.Sleep(time.Duration(all.of(one).seconds) * time.Second) })
+		if took := time.Since(began); took > most {
+			t.Errorf("the recorded tests take %s on %d cores, where %s are allowed", took, cores, most)
+		}
+		t.Logf("the recorded tests take %s", time.Since(began))
+	})
 }

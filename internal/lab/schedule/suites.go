@@ -95,6 +95,13 @@ func findTests(ctx context.Context, suites []suite, patterns []string, into stri
 	}
 	var mu sync.Mutex
 	for _, s := range suites {
+		if s.name == race.name {
+			mended, err := mendDetector(ctx, into)
+			if err != nil {
+				return nil, err
+			}
+			s.flags = append([]string{mended}, s.flags...)
+		}
 		files, err := s.testFiles(ctx, patterns)
 		if err != nil {
 			return nil, err

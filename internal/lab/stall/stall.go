@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -61,25 +60,5 @@ func Context(t testing.TB, limit time.Duration) (context.Context, context.Cancel
 	return ctx, func() {
 		cancel(nil)
 		<-ended
-	}
-}
-
-// Retry requires that try succeeds. It repeats one that has failed only if the stalls add up to threshold,
-// since the watch's start for the first try, and since the try before began for any other.
-func (w Watch) Retry(threshold time.Duration, try func() error) {
-	w.t.Helper()
-	for began := time.Now(); ; {
-		next := Start(w.t)
-		err := try()
-		if err == nil {
-			return
-		}
-		stalled := w.Stalled()
-		if stalled < threshold || time.Since(began) > patience {
-			w.t.Fatalf("%v (the machine has stalled for %s)", err, stalled)
-		}
-		note.Printf(w.t, "trying again, since the machine has stalled for %s: %v", stalled, err)
-		time.Sleep(time.Second) // The product needs a moment to get over a stall.
-		w = next
 	}
 }
