@@ -203,6 +203,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [past-runs](past-runs.md): the figures of older builds, with the full reports in [runs/](runs).
 - [thirty-minutes](thirty-minutes.md): why two long runs on full stores failed, and what a build with cgo costs in memory.
 - [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
+- [a-verdict-that-depends-on-the-code](a-verdict-that-depends-on-the-code.md): why CI refused sound work, a yardstick for starved stores, no second tries, and a mended race detector.
 - [races-and-planted-bugs](races-and-planted-bugs.md): the race detector, the planted bugs, fuzzing and fresh seeds, once more after the fixes.
 - [hunts](hunts.md): what independent testers have found in each part, and their leads.
 - [review-of-the-fault-model](review-of-the-fault-model.md): a model's review of what no program could detect, and of the tests that changed with it.

@@ -173,6 +173,8 @@ Eight goroutines in a bubble that each receive from `time.After(0)` in a loop cr
 | One thread for each test with a bubble | A test cannot be told from its name, and it loses the same interleavings |
 | **Run a test again on one thread, only if the detector crashed before any race or failure had shown** | Chosen. The workers' model of the sinks, in which the crash was seen, has one thread from the start |
 
+That second run, and the lone writer's longer window, were weaker checks. [Both have been undone](a-verdict-that-depends-on-the-code.md).
+
 ## Checks that had been weakened
 
 A review found five. Each is as strict as it had been.

@@ -81,6 +81,8 @@ type Result struct {
 	Timeouts   int      `json:"timeouts"` // Searches given up: neither passes nor violations.
 	Examples   []string `json:"examples,omitzero"`
 	Note       string   `json:"note,omitzero"` // What a check of time measured.
+	// ByLargest is how many of the violations are a checkpoint that the largest transactions have held.
+	ByLargest int `json:"-"`
 }
 
 // expect counts one check, and reports whether it held. The caller explains a

@@ -138,6 +138,9 @@ func noWriterHolds(w *world, r *Result) {
 				a := s.age
 				oldest, longest = max(oldest, s.wallAge), max(longest, a.counted)
 				if !r.expect(a.counted <= allowed) {
+					if p.Largest {
+						r.ByLargest++
+					}
 					r.explain("at %.3fs, with no fault in force, checkpoint %d was %.2fs old, of which a busy machine took %.2fs, and %.2fs is allowed",
 						a.At.Seconds(), a.Checkpoint, a.wall.Seconds(), (a.wall - a.counted).Seconds(), allowed.Seconds())
 				}

@@ -208,7 +208,7 @@ func (t *Trial) Besiege() {
 // FillStores is a siege by the largest transactions that the stores allow, if the package clients plays
 // those. It has a siege to itself, or the time that their size buys would cover for the others.
 func (t *Trial) FillStores() {
-	w, began, phase := t.w, t.w.Now(), history.Phase{Kind: history.Siege}
+	w, began, phase := t.w, t.w.Now(), history.Phase{Kind: history.Siege, Largest: true}
 	if !w.plays(largestWriter) {
 		return
 	}

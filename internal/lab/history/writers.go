@@ -77,6 +77,8 @@ type Phase struct {
 	After string `json:",omitzero"`
 	// LockedBytes is the size of the large transactions of a siege.
 	LockedBytes int `json:",omitzero"`
+	// Largest says that a siege has only the largest transactions that the stores allow.
+	Largest bool `json:",omitzero"`
 	// Missed has a line for each attack of a siege that did not happen.
 	Missed []string `json:",omitzero"`
 }

@@ -46,6 +46,7 @@ var rules = []rule{
 	{integration, "./integration/writers", "TestLosersThatNoLongerWantTheKeyDoNotGiveUpInLine", needs{timed: true}},
 	{integration, "./integration/writers", "TestTheJavaExampleWritesAndReadsWithCertificates", needs{timed: true}},
 	{integration, "./internal/lab/surge", "TestAnOverloadOfRealProcessesKeepsThePromises", needs{timed: true}},
+	{integration, "./internal/lab/surge", "TestTwelveStoresToACoreKeepThePromises", needs{timed: true}},
 	{integration, "./internal/lab/verify", "TestNoWriterHoldsTheReadersOfACrampedCaptureNode", needs{timed: true}},
 	{integration, "./internal/lab/verify", "TestACrampedCaptureNodeDeliversTheLargestTransactions", needs{timed: true}},
 	{integration, "./integration/faults", "TestPromisesHold/hostile_writers", needs{timed: true}},

@@ -1,4 +1,4 @@
-//go:build linux && overload
+//go:build linux && overload && integration
 
 package main
 
@@ -12,9 +12,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/affinity"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
@@ -36,8 +38,14 @@ const (
 // tooOld finds the checkpoint's greatest age, if that was more than is allowed.
 var tooOld = regexp.MustCompile(`FAIL: the checkpoint was (\S+) old`)
 
-// slowCheckpoint excuses no more than slowestCheckpoint, which is over twice the worst that we know of, besides the machine's stalls.
+// acknowledged finds how many have committed in the whole run.
+var acknowledged = regexp.MustCompile(`(\d+) acknowledged`)
+
+// slowCheckpoint excuses no more than slowestCheckpoint, which is twice the worst of a usual machine, besides the machine's stalls.
 const slowestCheckpoint = 10 * time.Second
+
+// yardstick is the commit of the build that shows how slow a machine is.
+const yardstick = "f024a890"
 
 // ordinary stands for a load that the stores can carry: 3,000 a second, or 1,100 on cores that carry under 4,500.
 // A higher one would be an overload of its own, which never ends. Under a lower one, even a client without our cure recovers.
@@ -58,7 +66,6 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 		{"status checks of nothing", "", 3, 50, flood + " -attack status -conns 32"},
 		{"a hot range", slowCheckpoint, 1, 50, "-writers 5 -phases 1s=2000,15s=30000,5s=2000 -hot"},
 		{"the largest transactions", "On crowded cores the largest transactions hold the checkpoint too long", 3, 50, flood + " -phases 1s=500,20s=500,1s=500 -attack largest -hogs 9 -allowed 2.96s"},
-		{"twelve stores to a core", slowCheckpoint, 2, 50, "-writers 4 -stores 24 -ranges 240 -phases 3s=1000,12s=8000,5s=1000"},
 		{"our own client", slowCheckpoint, 1, 50, ownClient},
 		// The mark on the last would also hide a client that never recovers.
 		{"our own client recovers", "", 1, 80, "-writers 5 -phases 1s=" + ordinary + ",10s=15000,22s=" + ordinary + " -carry -kv -allowed 1m"},
@@ -90,11 +97,25 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 	}
 }
 
-// run uses the cores that this process may use, from the first on.
-func (o overload) run(t *testing.T, first int) {
-	if runtime.NumCPU() < coresEach { // The nodes then share their cores with the flood.
-		o.issue = cmp.Or(o.issue, slowCheckpoint)
+// How these stores fare depends on the machine: one build has had 3 s on one, and 19 s on another.
+// So an earlier build runs at the same time on as many cores, and shows what this machine can do.
+func TestTwelveStoresToACoreKeepThePromises(t *testing.T) {
+	o := overload{"", slowCheckpoint, 2, 50, "-writers 4 -stores 24 -ranges 240 -phases 3s=1000,12s=8000,5s=1000"}
+	ours := o.commands(t, clustertest.Binary(t), 0)(o.args)
+	theirs := o.commands(t, outside.Earlier(t, yardstick), coresEach*min(runtime.NumCPU()/(2*coresEach), 1))(o.args)
+	var earlier outcome
+	var both sync.WaitGroup
+	if both.Go(func() { earlier = play(t, theirs) }); runtime.NumCPU() < 2*coresEach {
+		both.Wait()
 	}
+	got := play(t, ours)
+	both.Wait()
+	note.Printf(t, "%s has: %s", yardstick, earlier.out)
+	o.judgeBeside(t, got, earlier)
+}
+
+// commands returns a way to run a build on the cores that this process may use, from the first on.
+func (o overload) commands(t *testing.T, binary string, first int) func(args string) *exec.Cmd {
 	allowed := must(affinity.Allowed())
 	core := func(n int) int { return allowed[min(first+n, len(allowed)-1)] }
 	sets := fmt.Sprintf("%d-%d/%d/%d-%d", core(0), core(o.storeCores-1), core(o.storeCores), core(o.storeCores+1), core(coresEach-1))
@@ -102,9 +123,16 @@ func (o overload) run(t *testing.T, first int) {
 	if out, err := exec.Command("go", "build", "-o", surge, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	command := func(args string) *exec.Cmd {
-		return exec.CommandContext(t.Context(), surge, append([]string{"-quiet", "-binary", clustertest.Binary(t), "-cores", sets}, strings.Fields(args)...)...)
+	return func(args string) *exec.Cmd {
+		return exec.CommandContext(t.Context(), surge, append([]string{"-quiet", "-binary", binary, "-cores", sets}, strings.Fields(args)...)...)
 	}
+}
+
+func (o overload) run(t *testing.T, first int) {
+	if runtime.NumCPU() < coresEach { // The nodes then share their cores with the flood.
+		o.issue = cmp.Or(o.issue, slowCheckpoint)
+	}
+	command := o.commands(t, clustertest.Binary(t), first)
 	if strings.Contains(o.args, ordinary) {
 		// Through the stock client, so that a fault of ours cannot lower its own bar.
 		out, err := command("-writers 5 -phases 2s=5000 -allowed 1m").CombinedOutput()
@@ -120,21 +148,59 @@ func (o overload) run(t *testing.T, first int) {
 		}
 		o.args = strings.ReplaceAll(o.args, ordinary, load)
 	}
-	cmd, watch := command(o.args), stall.Start(t)
+	o.judge(t, play(t, command(o.args)), slowestCheckpoint)
+}
+
+// An outcome is how one run of the command has ended.
+type outcome struct {
+	exitCode int
+	out      string
+	stalled  time.Duration
+}
+
+func play(t *testing.T, cmd *exec.Cmd) outcome {
+	watch := stall.Start(t)
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		out = fmt.Appendln(out, err)
 	}
-	o.judge(t, cmd.ProcessState.ExitCode(), string(out), watch.Stalled())
+	return outcome{cmd.ProcessState.ExitCode(), string(out), watch.Stalled()}
+}
+
+// age is the checkpoint's greatest, or zero if that was allowed.
+func (r outcome) age() time.Duration {
+	if late := tooOld.FindStringSubmatch(r.out); late != nil {
+		return must(time.ParseDuration(late[1]))
+	}
+	return 0
+}
+
+func (r outcome) commits() int {
+	if count := acknowledged.FindStringSubmatch(r.out); count != nil {
+		return must(strconv.Atoi(count[1]))
+	}
+	return 0
+}
+
+// judgeBeside demands half of the earlier build's commits. It excuses an age beyond slowestCheckpoint only up to twice that build's.
+func (o overload) judgeBeside(t testing.TB, got, earlier outcome) {
+	switch {
+	case earlier.exitCode != 0 && earlier.exitCode != exitOnlyLate, earlier.commits() == 0:
+		t.Error("the earlier build has failed:\n" + earlier.out)
+	case 2*got.commits() < earlier.commits():
+		t.Error("under half as many have committed as with the earlier build:\n" + got.out)
+	default:
+		o.judge(t, got, max(slowestCheckpoint, 2*earlier.age()-got.stalled))
+	}
 }
 
 // judge lets o's issue excuse a late checkpoint or too few commits, and nothing else.
-func (o overload) judge(t testing.TB, exitCode int, out string, stalled time.Duration) {
-	rates, late := lastPhase.FindStringSubmatch(out), tooOld.FindStringSubmatch(out)
+func (o overload) judge(t testing.TB, r outcome, slowest time.Duration) {
+	exitCode, out, rates := r.exitCode, r.out, lastPhase.FindStringSubmatch(r.out)
 	switch {
 	case exitCode != 0 && exitCode != exitOnlyLate, rates == nil:
 		t.Error(out)
-	case o.issue == slowCheckpoint && late != nil && must(time.ParseDuration(late[1])) > slowestCheckpoint+stalled:
+	case o.issue == slowCheckpoint && r.age() > slowest+r.stalled:
 		t.Error(out)
 	case exitCode == exitOnlyLate:
 		knownbug.Excuse(t, o.issue, out)
@@ -172,7 +238,31 @@ func TestAKnownIssueExcusesOnlyTimeAndProgress(t *testing.T) {
 		{slowCheckpoint, 2, "panic", true},
 	} {
 		v := &verdict{TB: t}
-		if (overload{issue: c.issue, percent: 50}).judge(v, c.exitCode, c.out, 0); v.failed != c.fails {
+		if (overload{issue: c.issue, percent: 50}).judge(v, outcome{exitCode: c.exitCode, out: c.out}, slowestCheckpoint); v.failed != c.fails {
+			t.Errorf("%+v: failed is %t", c, v.failed)
+		}
+	}
+}
+
+func TestOnlyAnEarlierBuildThatIsSlowTooExcusesASlowRun(t *testing.T) {
+	t.Setenv("RANGEFEED_KNOWN_BUGS", "")
+	late := func(seconds, commits int) outcome {
+		return outcome{exitCode: exitOnlyLate, out: fmt.Sprintf("[500/s: 500/s, last 5 s 500/s, age 60 ms] elections 1, %d acknowledged\nFAIL: the checkpoint was %ds old", commits, seconds)}
+	}
+	for _, c := range []struct {
+		got, earlier outcome
+		fails        bool
+	}{
+		{late(9, 9000), late(3, 12000), false},
+		{late(11, 12000), late(4, 12000), true},
+		{late(3, 2635), late(4, 7000), true},
+		{late(19, 2635), late(17, 3000), false},
+		{late(35, 2635), late(17, 3000), true},
+		{late(3, 9000), outcome{exitCode: 2, out: "panic"}, true},
+		{outcome{exitCode: exitWrong, out: late(3, 9000).out}, late(17, 3000), true},
+	} {
+		v := &verdict{TB: t}
+		if (overload{issue: slowCheckpoint, percent: 50}).judgeBeside(v, c.got, c.earlier); v.failed != c.fails {
 			t.Errorf("%+v: failed is %t", c, v.failed)
 		}
 	}
