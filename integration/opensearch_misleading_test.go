@@ -7,11 +7,26 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // These are stories of TestOpenSearch, about searches that could mislead.
+
+// excuseCount demands the right count, and excuses only the one wrong count that a known issue explains.
+func (o openSearchSystem) excuseCount(t *testing.T, issue, target, query string, want, known int) {
+	t.Helper()
+	var found struct{ Count int }
+	must(t, o.call("POST", "/"+target+"/_refresh", nil, nil), o.call("POST", "/"+target+"/_count", []byte(`{"query":`+query+`}`), &found))
+	switch failure := fmt.Sprintf("%s finds %d documents in %s, want %d", query, found.Count, target, want); found.Count {
+	case want:
+	case known:
+		knownbug.Excuse(t, issue, failure)
+	default:
+		t.Error(failure)
+	}
+}
 
 func searchesPastTheAliases(t *testing.T, o openSearchSystem) {
 	h := takeOver(t, o.destination(t, "bypassed"), "only")
@@ -25,6 +40,7 @@ func searchesPastTheAliases(t *testing.T, o openSearchSystem) {
 	// These name the sink's own index, which has the tombstones, as the guide says.
 	must(t, o.call("PUT", "/bypassed-storage/_alias/unfiltered", nil, nil))
 	o.expectMatches(t, "bypassed-storage", keys, 2)
+	o.excuseCount(t, "An OpenSearch search of an alias without the filter can find deleted keys", "unfiltered", keys, 1, 2)
 
 	must(t, o.call("PUT", "/bypassed-storage/_settings", []byte(`{"index.hidden":null}`), nil)) // As an earlier release has left it.
 	must(t, takeOver(t, o.destination(t, "bypassed"), "next").apply(20))
@@ -83,6 +99,18 @@ func everyRowOfAColumn(t *testing.T, o openSearchSystem) {
 	f.expectRefusals("missed")
 	f.expectRefusals("missed*")                                       // The pattern covers the gate too.
 	o.expectCounts(t, "missed-storage", map[string]int{"miles:1": 1}) // The guide says that this index shows the fill so far.
+	var fetched struct {
+		Hits struct {
+			Hits []struct{ Fields map[string]any }
+		}
+	}
+	if o.call("GET", "/missed/_search?docvalue_fields=miles", nil, &fetched) == nil {
+		for _, hit := range fetched.Hits.Hits {
+			if hit.Fields["miles"] == nil {
+				knownbug.Excuse(t, "While an OpenSearch column is being filled in or dropped in place, only some hits have it", "a hit lacks the new column that the search asks for")
+			}
+		}
+	}
 	must(t, f.open(1, addedColumns).apply(10))
 	o.expectCounts(t, "missed", map[string]int{"miles:1": 2})
 	if hits, err := search("miles:1"); err != nil || hits != 0 { // It asks for the documents as they were.

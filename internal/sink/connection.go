@@ -95,6 +95,7 @@ func (r *runner) open(ctx context.Context) (w Writer, _ Progress, _ error) {
 		Partition: r.cfg.Keys.Partition,
 		Returning: r.owner.claimed,
 		Timeline:  r.partitions.timeline,
+		Settings:  r.settings,
 		Admit: func(stored Progress) error {
 			if err := r.owner.admit(ctx, stored); err != nil {
 				return err

@@ -17,23 +17,11 @@ import (
 
 // readLeftProgress looks for the progress in the sink's indexes that the file no longer names. It returns an empty record if there is none.
 func (d *Destination) readLeftProgress(ctx context.Context, s sink.Session) (latest progressRecord, at leftPlace, _ error) {
-	var indexes map[string]struct {
-		Mappings struct {
-			Meta struct {
-				Sink string `json:"rangefeed_sink"`
-			} `json:"_meta"`
-		}
-	}
-	err := d.call(ctx, http.MethodGet, "/*"+StorageSuffix+"/_mapping?expand_wildcards=open,hidden&filter_path=**._meta.rangefeed_sink", nil, &indexes)
-	if err != nil && status(err) != http.StatusForbidden { // A table's own name is the usual one for its index, and is tried in any case.
+	kept, err := d.listIndexesOf(ctx, s.Name)
+	if err != nil {
 		return latest, at, err
 	}
-	names := slices.DeleteFunc(slices.Clone(s.Schema.Dropped), isColumn)
-	for _, index := range slices.Sorted(maps.Keys(indexes)) {
-		if indexes[index].Mappings.Meta.Sink == s.Name {
-			names = append(names, strings.TrimSuffix(index, StorageSuffix))
-		}
-	}
+	names := append(slices.DeleteFunc(slices.Clone(s.Schema.Dropped), isColumn), kept...) // A table's own name is the usual one for its index.
 	for _, name := range names {
 		t := &tables.Table{Index: name}
 		stored, revision, err := d.readProgressIn(ctx, s, t)
@@ -51,6 +39,21 @@ func (d *Destination) readLeftProgress(ctx context.Context, s sink.Session) (lat
 		}
 	}
 	return latest, at, nil
+}
+
+// listIndexesOf returns the indexes that a sink has made, without StorageSuffix. There are none if the user may not list them.
+func (d *Destination) listIndexesOf(ctx context.Context, name string) (names []string, _ error) {
+	var indexes map[string]struct{ Mappings mapping }
+	err := d.call(ctx, http.MethodGet, "/*"+StorageSuffix+"/_mapping?expand_wildcards=open,hidden&filter_path=**._meta.rangefeed_sink", nil, &indexes)
+	if err != nil && status(err) != http.StatusForbidden {
+		return nil, err
+	}
+	for _, index := range slices.Sorted(maps.Keys(indexes)) {
+		if indexes[index].Mappings.Owner.Sink == name {
+			names = append(names, strings.TrimSuffix(index, StorageSuffix))
+		}
+	}
+	return names, nil
 }
 
 // A leftPlace is where the progress is in the index of a dropped table, of which only the index is known.

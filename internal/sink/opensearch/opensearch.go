@@ -96,7 +96,7 @@ func storage(t *tables.Table) string { return "/" + url.PathEscape(t.Index+Stora
 // Needs implements sink.Destination. In key order, search stays fresh while
 // some other range holds the checkpoint back.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{Tables: d.set, Schema: sink.SchemaOf(d.set, func(t *tables.Table) string { return t.Index }), KeyOrder: true}
+	return sink.Needs{Tables: d.set, Schema: sink.SchemaOf(d.set, func(t *tables.Table) string { return t.Index }), KeyOrder: true, Snapshot: len(d.replaces) > 0}
 }
 
 // A revision is OpenSearch's token for compare-and-set.
@@ -133,7 +133,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	for _, t := range d.set.Tables {
 		err := d.checkDeclared(ctx, s, t)
 		if err == nil {
-			_, err = d.hasReplaced(ctx, t)
+			err = d.checkReplacement(ctx, s, t)
 		}
 		if err != nil {
 			return nil, sink.Progress{}, err

@@ -123,7 +123,7 @@ func (d *Destination) tendAliases(ctx context.Context) error {
 		var actions []object
 		index, loading := t.Index+StorageSuffix, aliases[loadingAlias(t)] != nil
 		// An alias that a template gives to both indexes would find each row twice.
-		awaitsOld := d.replaces[t] != nil && aliases[d.replaces[t].Index] == nil
+		awaitsOld := d.replaces[t] != nil && aliases[replacedAlias(t, d.replaces[t])] == nil
 		for alias, definition := range aliases {
 			name, definition, isUsers := unpark(t, alias, definition)
 			if !isUsers {

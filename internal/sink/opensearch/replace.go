@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -48,12 +49,28 @@ func parseReplacements(set *tables.Set, entries []string) (map[*tables.Table]*ta
 	return replaces, nil
 }
 
-// hasReplaced reports whether a table's index has the alias of the one that it is to replace, or is to replace none.
+// replacedAlias records in a table's index that it has replaced an old one, whatever becomes of that one's name. It is no longer than an alias to write through.
+func replacedAlias(t, old *tables.Table) string {
+	return fmt.Sprintf("%s%s-replaced@%08x", t.Index, StorageSuffix, crc32.ChecksumIEEE([]byte(old.Index)))
+}
+
+// checkReplacement comes before a connection changes anything.
+func (d *Destination) checkReplacement(ctx context.Context, s sink.Session, t *tables.Table) error {
+	if done, err := d.hasReplaced(ctx, t); done || err != nil {
+		return err
+	}
+	return d.checkReplaceable(ctx, s, t, d.replaces[t])
+}
+
+// hasReplaced reports whether a table's index has taken the place of the one that it is to replace, or is to replace none.
 // It refuses an old index that the table could never replace.
 func (d *Destination) hasReplaced(ctx context.Context, t *tables.Table) (bool, error) {
 	old := d.replaces[t]
 	if old == nil {
 		return true, nil
+	}
+	if err := d.hasAlias(ctx, t, replacedAlias(t, old)); status(err) != http.StatusNotFound {
+		return err == nil, err
 	}
 	holders, err := d.readAliases(ctx, "/_alias/"+url.PathEscape(old.Index)+"?expand_wildcards=all")
 	if err != nil {
@@ -66,8 +83,8 @@ func (d *Destination) hasReplaced(ctx context.Context, t *tables.Table) (bool, e
 			return false, sink.Fatal(fmt.Errorf("%s is an alias of the index %s by now, so --replace must name %s", old.Index, index, strings.TrimSuffix(index, StorageSuffix)))
 		}
 	}
-	if holders[t.Index+StorageSuffix] != nil && holders[old.Index+StorageSuffix] == nil {
-		return true, nil
+	if holders[t.Index+StorageSuffix] != nil && holders[old.Index+StorageSuffix] == nil { // An earlier release has moved the aliases.
+		return true, d.changeAliases(ctx, []object{addAlias(t.Index+StorageSuffix, replacedAlias(t, old), hidden(nil))})
 	}
 	if err = d.call(ctx, http.MethodGet, storage(old)+"/_alias", nil, nil); lacksIndex(err) {
 		err = sink.Fatal(fmt.Errorf("there is no index %s%s to replace; correct --replace, or leave it out", old.Index, StorageSuffix))
@@ -102,6 +119,9 @@ func (w *writer) replace(ctx context.Context, t, old *tables.Table) error {
 	if err != nil || !w.haveLoaded(all, t) || !slices.Contains(w.ungated, t) {
 		return err
 	}
+	if slices.ContainsFunc(all, func(p progressRecord) bool { return slices.Contains(p.Unloaded, t.Name) }) {
+		return sink.Fatal(fmt.Errorf("the table %s was begun without a snapshot, so it lacks rows; start each partition once with --resend %[1]s, and without --replace", t.Name))
+	}
 	checkpoint := slices.MinFunc(all, func(a, b progressRecord) int { return cmp.Compare(a.Checkpoint, b.Checkpoint) }).Checkpoint
 	later := object{"size": 1, "_source": false, "query": object{"range": object{"ts": object{"gt": checkpoint.String()}}}}
 	if err := w.d.scroll(ctx, old, later, func(string, document) error { return errOldIsAhead }); errors.Is(err, errOldIsAhead) {
@@ -109,7 +129,7 @@ func (w *writer) replace(ctx context.Context, t, old *tables.Table) error {
 	} else if err != nil {
 		return err
 	}
-	if lost, err := w.d.lettersWithRows(ctx, t, old, all); err != nil || len(lost) > 0 {
+	if lost, err := w.d.lettersWithRows(ctx, old, all); err != nil || len(lost) > 0 {
 		if err == nil && !slices.Contains(w.heldBack, t) {
 			w.heldBack = append(w.heldBack, t)
 			slog.Warn("searches stay with the old index, since it has rows that are dead letters in the new one; cure those and start the sink again, or delete their documents from the old index",
@@ -117,12 +137,15 @@ func (w *writer) replace(ctx context.Context, t, old *tables.Table) error {
 		}
 		return err
 	}
+	if err := w.d.checkReplaceable(ctx, w.session, t, old); err != nil { // The old sink may have taken an order since this one connected.
+		return err
+	}
 	aliases, gates, err := w.d.readFamily(ctx, old)
 	if err != nil {
 		return err
 	}
 	index, oldIndex := t.Index+StorageSuffix, old.Index+StorageSuffix
-	var actions []object
+	actions := []object{addAlias(index, replacedAlias(t, old), hidden(nil))}
 	if aliases[old.Index] == nil { // Its first load has not ended.
 		actions = append(actions, addAlias(index, old.Index, object{"filter": json.RawMessage(aliasFilter)}))
 	}
@@ -150,12 +173,12 @@ func (w *writer) replace(ctx context.Context, t, old *tables.Table) error {
 	return err
 }
 
-// lettersWithRows returns the ids of the rows in an old index whose keys are dead letters of a table.
-func (d *Destination) lettersWithRows(ctx context.Context, t, old *tables.Table, all []progressRecord) (rows []string, _ error) {
+// lettersWithRows returns the ids of the rows in an old index whose keys are dead letters.
+func (d *Destination) lettersWithRows(ctx context.Context, old *tables.Table, all []progressRecord) (rows []string, _ error) {
 	var ids []string
 	for _, p := range all {
 		for _, letter := range p.Letters {
-			if letter.Table == t.Name && len(letter.Key) > 0 {
+			if len(letter.Key) > 0 {
 				ids = append(ids, string(DocumentID([]byte(letter.Key))))
 			}
 		}
