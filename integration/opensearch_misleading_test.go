@@ -37,6 +37,8 @@ func searchesPastTheAliases(t *testing.T, o openSearchSystem) {
 		o.expectCounts(t, target, map[string]int{"*:*": 1, "key:b": 0})
 	}
 
+	o.excuseCount(t, "An OpenSearch search by a pattern that leaves a table out can find its deleted keys", "bypasse*,-bypassed", keys, 0, 2)
+
 	// These name the sink's own index, which has the tombstones, as the guide says.
 	must(t, o.call("PUT", "/bypassed-storage/_alias/unfiltered", nil, nil))
 	o.expectMatches(t, "bypassed-storage", keys, 2)

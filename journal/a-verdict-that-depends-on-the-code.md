@@ -45,6 +45,8 @@ The twin, in `sim/starved_test.go`, makes all work twelve times as costly, and h
 
 Nine places ran a failed try again if the machine had stalled meanwhile. In the crowded queue it nearly always had, so a fault of the product could pass. They now get one try. They run in a stage of their own, which books a quarter of the cores, with the three short runs of `verify`. Running them one at a time would have cost ten minutes, and this costs under four.
 
+Six more tests had been made patient for the crowd, and have their earlier limits again in that stage. Three ledgers have periods of one second and not three, Java's example must get past a silent host in its own 30 s, and two tests of the alerts excuse only those about the disk.
+
 The hot key's lone writer must again commit within its two seconds, and that test runs alone.
 
 ## The race detector

@@ -93,8 +93,8 @@ scrape_configs:
 	}
 }
 
-// aboutTheMachine matches the alerts that a busy machine may rightly raise.
-const aboutTheMachine = `"Rangefeed(DiskSlow|DiskFilling|StoreStandsOut|CheckpointLagHigh|CommitsSlow)"`
+// aboutTheMachine matches the alerts that this machine's disk may rightly raise.
+const aboutTheMachine = `"RangefeedDisk(Slow|Filling)"`
 
 func TestAClusterWithoutZonesRaisesNoAlert(t *testing.T) {
 	t.Parallel()
@@ -115,7 +115,7 @@ func TestAClusterWithoutZonesRaisesNoAlert(t *testing.T) {
 	answered(`absent(ALERTS{alertname!~` + aboutTheMachine + `})`)
 	answered(`count(rangefeed_control_store_stands_out == 0) == 3`)
 
-	// The alerts on latency judge five minutes, and so would remember any stall of this machine. Their rules must be quiet in some few seconds that have commits.
+	// An alert on latency would also be absent if its rule measured nothing.
 	for _, alert := range []string{"RangefeedCheckpointLagHigh", "RangefeedCommitsSlow"} {
 		measured := regexp.MustCompile(`alert: ` + alert + `\s+expr: (.*) > ([\d.]+)\n`).FindStringSubmatch(read(alertsFile))
 		answered(strings.ReplaceAll(measured[1], "[5m]", "[3s]") + " <= " + measured[2])

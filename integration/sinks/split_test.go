@@ -19,9 +19,6 @@ import (
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
-// sharedPeriod is long enough for a crowded machine to close periods faster than they pass.
-const sharedPeriod = 3 * time.Second
-
 // A splitLab has one sink of invoices, whose database can be copied.
 type splitLab struct {
 	largeTable
@@ -102,7 +99,7 @@ func (l *splitLab) split(database string, from, into int) process {
 
 func TestALedgerOfTheLastReleaseIsSplitTwiceAmidALoad(t *testing.T) {
 	t.Parallel()
-	l := startSplitLab(t, `columns: {amount: bigint}, omit: [value.phone]`, "--history", "--period", sharedPeriod.String())
+	l := startSplitLab(t, `columns: {amount: bigint}, omit: [value.phone]`, "--history", "--period", "1s")
 	l.binary = outside.Earlier(t, "c8955f36")
 	l.commit(t, "invoice/0", `{"amount":0,"phone":"555"}`)
 	l.sink("live", "--until", l.now(t).String()).exits(0, "")
@@ -152,9 +149,9 @@ func TestNoBackupBillsWhatAPartitionHasDiscardedSinceASplit(t *testing.T) {
 	for _, from := range []int{1, 2} {
 		t.Run(fmt.Sprint("From", from), func(t *testing.T) {
 			t.Parallel()
-			l := startSplitLab(t, `columns: {amount: "decimal(4,2)"}`, "--history", "--period", sharedPeriod.String(), "--dead-letter")
+			l := startSplitLab(t, `columns: {amount: "decimal(4,2)"}`, "--history", "--period", "1s", "--dead-letter")
 			run := func(database string, partitions int, flags ...string) process {
-				return l.sink(database, append(flags, "--partitions", fmt.Sprint(partitions), "--until", l.now(t).String())...)
+				return l.sink(database, append(flags, "--partitions", fmt.Sprint(partitions), "--until", l.now(t).Add(time.Second).String())...)
 			}
 			spoil := func(keys ...string) (discards []string) {
 				for _, key := range keys {
@@ -175,7 +172,7 @@ func TestNoBackupBillsWhatAPartitionHasDiscardedSinceASplit(t *testing.T) {
 			run("live", 4, spoil("invoice/1", "invoice/2", "invoice/3", "invoice/4", "invoice/5", "invoice/6")...).exits(0, "")
 
 			l.args[len(l.args)-1] = tablesFile(t, `tables: {invoices: {pattern: "invoice/{id}", columns: {amount: "decimal(8,2)"}}}`)
-			l.sink("after", "--partitions", "4", "--until", l.now(t).Add(2*sharedPeriod).String()).exits(0, "")
+			run("after", 4).exits(0, "")
 			l.conn = connect(t, l.server+"after")
 			l.await(`SELECT count(*) = 7 AND max(ts) <= (SELECT max(until_ts) FROM billing_closed_periods) FROM billing_discards`)
 			l.await(`SELECT count(*) = 7 AND sum(amount) = 7 FROM invoices_changes`)

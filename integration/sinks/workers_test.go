@@ -23,7 +23,7 @@ func TestWorkersTakeOverALedgerOfTheLastRelease(t *testing.T) {
 		})
 	}
 	file := func(columns string) []string {
-		return []string{"--tables", tablesFile(t, `tables: {invoices: {pattern: "invoice/{id}", columns: {`+columns+`}}}`), "--history", "--period", sharedPeriod.String()}
+		return []string{"--tables", tablesFile(t, `tables: {invoices: {pattern: "invoice/{id}", columns: {`+columns+`}}}`), "--history", "--period", "1s"}
 	}
 	exec(`CREATE DATABASE live`)
 	l := largeTable{lab: startLab(t), t: t, args: append(file("amount: bigint"), "--url", url+"live")}

@@ -35,7 +35,7 @@ func TestJavaGetsPastASilentHostOfAName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, cluster.Config{Captures: 1, TLS: secure})
-			args := []string{hostsOption(t, "127.0.0.200 localhost\n127.0.0.1 localhost\n"), "Patient"}
+			args := []string{hostsOption(t, "127.0.0.200 localhost\n127.0.0.1 localhost\n"), "Bookings"}
 			for _, address := range []string{c.ControlAddrs()[0], c.CaptureAddrs()[0]} {
 				_, port, _ := net.SplitHostPort(address)
 				silent, err := net.Listen("tcp", "127.0.0.200:"+port) // It accepts connections, as a paused node does.
@@ -43,7 +43,7 @@ func TestJavaGetsPastASilentHostOfAName(t *testing.T) {
 				defer silent.Close()
 				args = append(args, "localhost:"+port)
 			}
-			if secure {
+			if args = append(args, "17"); secure {
 				writer, writerErr := c.Issue(certs.Identity{Role: certs.Writer, Name: "dispatch"})
 				consumer, err := c.Issue(certs.Identity{Role: certs.Consumer, Name: "bookings", Prefixes: []string{"load/"}})
 				must(t, writerErr, err)
@@ -74,15 +74,14 @@ func proxyTo(t *testing.T, address string) string {
 	return proxy.Listener.Addr().String()
 }
 
-// runJava returns all that a program prints. The program must end by itself, so no thread may be left.
+// runJava returns all that an example prints. The example must end by itself, so no thread may be left.
 func runJava(t *testing.T, args ...string) (string, error) {
 	var out bytes.Buffer
-	cmd := outside.Java("tikv", args...)
+	cmd := outside.Java("java", args...)
 	cmd.Stdout, cmd.Stderr = &out, &out
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, cmd.Start())
-	// It first waits out the silent hosts, for about 20 s.
-	defer time.AfterFunc(3*patience, func() { _ = cmd.Process.Kill() }).Stop()
+	defer time.AfterFunc(patience, func() { _ = cmd.Process.Kill() }).Stop()
 	err := cmd.Wait()
 	return out.String(), err
 }

@@ -65,6 +65,12 @@ var rules = []rule{
 	{unit, "./internal/lab/verify", "TestPromisesHoldUnderOverlappingFaults", needs{quiet: true}},
 	{integration, "./internal/lab/verify", "TestPromisesHoldUnderOverlappingFaultsOnTwoCores", needs{quiet: true}},
 	{integration, "./internal/lab/verify", "TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores", needs{quiet: true}},
+	{integration, "./integration/operator", "TestAClusterWithoutZonesRaisesNoAlert", needs{quiet: true}},
+	{integration, "./integration/operator", "TestAlertsAndDashboardFitARealCluster", needs{quiet: true}},
+	{integration, "./integration/writers", "TestJavaGetsPastASilentHostOfAName", needs{quiet: true}},
+	{integration, "./integration/sinks", "TestALedgerOfTheLastReleaseIsSplitTwiceAmidALoad", needs{quiet: true}},
+	{integration, "./integration/sinks", "TestNoBackupBillsWhatAPartitionHasDiscardedSinceASplit", needs{quiet: true}},
+	{integration, "./integration/sinks", "TestWorkersTakeOverALedgerOfTheLastRelease", needs{quiet: true}},
 
 	{unit, "./internal/disk", "*", needs{disk: true}},
 	{unit, "./internal/node", "TestOnlyACopyOfADirectoryIsTakenForOne", needs{disk: true}},
