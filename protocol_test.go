@@ -60,8 +60,6 @@ var gated = map[string]string{
 	"Feed.ManageSinks":              "capture/serve/sink_records.go",
 	"Feed.SinkOrders":               "capture/serve/sink_records.go",
 
-	"HistoryRequest.Kind.KIND_PREVIOUS": "capture/serve/previous.go",
-
 	// All of these follow from the setting of the log of decisions.
 	"OracleRecord.decision_log":          "control/decision_log.go",
 	"OracleRecord.segments":              "control/decision_log.go",
@@ -83,7 +81,11 @@ var gated = map[string]string{
 }
 
 // gatedFifth names the file in internal/ that keeps a node from sending or storing it before version 5.
-var gatedFifth = map[string]string{}
+var gatedFifth = map[string]string{
+	"HistoryRequest.Kind.KIND_PREVIOUS": "capture/serve/previous.go",
+	"Claim.quiet_since":                 "capture/serve/renew.go",
+	"Hold.renewed":                      "capture/serve/renew.go",
+}
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.
 var ofClients = []string{
@@ -106,6 +108,8 @@ var early = map[string]string{
 	"StoreInfo.zone":                   "see JoinRequest.zone",
 	"CaptureInfo.zone":                 "see JoinRequest.zone",
 	"SinkReport.discards":              "a restored ledger is accepted with other discards than it had",
+	"Hold.in_doubt":                    "a reader that resumes by its name keeps commits that a restore has lost",
+	"ListHoldsResponse.not_lost":       "a capture node that has seen a restore refuses a new name for good",
 	"SinksRecord.deleted":              "a restored ledger whose name was deleted is accepted without its discards",
 
 	"StoreRecord.history_horizon":    "a store that has a horizon from its leader, and has yet to hear of version 4, collects spared keys",

@@ -3,6 +3,7 @@ package client
 import "github.com/rangefeed/rangefeed/proto/pb"
 
 // A Beginning is where a consumer begins if the cluster does not know its name. See [Options.IfNew].
+// After a restore or a rebuild of control, only a timestamp serves for a name that may have been lost.
 type Beginning string
 
 const (
@@ -11,7 +12,7 @@ const (
 	BeginWithSnapshot Beginning = pb.IfNewSnapshot
 	// BeginWithRolling is BeginWithSnapshot for large data, as Options.Rolling is.
 	BeginWithRolling Beginning = pb.IfNewRolling
-	// BeginNow leaves out all that has been committed so far. A restored cluster refuses it, since it may have lost the name.
+	// BeginNow leaves out all that has been committed so far.
 	BeginNow Beginning = pb.IfNewNow
 )
 

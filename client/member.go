@@ -18,6 +18,9 @@ import (
 // Slots is the number of slots among which every group divides its keys.
 const Slots = pb.GroupSlots
 
+// reportPatience leaves time within a lease for a second capture node. One that cannot reach control answers only after the group has dropped the worker.
+const reportPatience = pb.GroupLease / 2
+
 // A Group says which consumer group to join. All its workers must give the same Keys, Parts and Separator.
 type Group struct {
 	// Name is a consumer's name. [Client.Consumer] gives the group's checkpoint, and [Client.DeleteConsumer] deletes the group.
@@ -145,6 +148,7 @@ func (m *Member) run(ctx context.Context) {
 func (m *Member) report(ctx context.Context, leave bool) error {
 	var sentAt time.Time
 	var a *pb.GroupAssignment
+	patience := reportPatience
 	err := counted(func(deletions uint64) (err error) {
 		// Each try says what is true by then, and its lease runs from then.
 		a, err = call(ctx, m.client, func(feed pb.FeedClient, ctx context.Context, _ struct{}, opts ...grpc.CallOption) (*pb.GroupAssignment, error) {
@@ -152,6 +156,9 @@ func (m *Member) report(ctx context.Context, leave bool) error {
 			report := proto.CloneOf(m.next)
 			m.mu.Unlock()
 			report.Leave, report.Deletions, sentAt = leave, &deletions, time.Now()
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			patience = min(2*patience, maxSilenceFactor*reportPatience) // All nodes may be slow.
 			return feed.ReportToGroup(ctx, &pb.FeedGroupReport{Report: report, Keys: m.keys}, opts...)
 		}, struct{}{})
 		return err
@@ -161,6 +168,10 @@ func (m *Member) report(ctx context.Context, leave bool) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if a.GetNew() {
+		m.client.cfg.Log.Warn("this group is new, and has acknowledged nothing yet; if its name is misspelt, remove it with `rangefeed consumer delete`",
+			"group", m.next.Group, "from", a.GetFrom())
+	}
 	if a.GetEpoch() != m.next.Epoch {
 		m.next.Epoch, m.next.Done, m.next.Yield = a.GetEpoch(), 0, false
 		m.standing.Assignment = Assignment{Epoch: a.GetEpoch(), message: a}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -26,10 +27,19 @@ type Worker struct {
 	leftAt  atomic.Pointer[time.Time] // When Next last returned. It is nil during Next.
 
 	assignment Assignment
-	reader     *Reader
+	feed       *workerFeed
 	waiting    *Batch    // Read, but not yet handed out.
+	failure    error     // The feed's. It waits for the lease too, since that of a former epoch's feed means nothing.
 	checkpoint Timestamp // The last handed out under this assignment, or 0.
 	amid       bool      // Changes have been handed out since.
+}
+
+// A workerFeed is opened by a goroutine of its own. A program whose deadlines are shorter than that takes would otherwise never read.
+type workerFeed struct {
+	abandon context.CancelFunc
+	opened  chan struct{} // Closed once the next two are set.
+	reader  *Reader
+	err     error
 }
 
 // WorkerOptions are those of [Options] that a Worker may choose for itself.
@@ -70,6 +80,8 @@ func (w *Worker) Next(ctx context.Context) (Batch, error) {
 			return Batch{}, err
 		case w.open.Err() != nil:
 			return Batch{}, ErrClosed
+		case errors.Is(w.failure, ErrUnavailable):
+			return Batch{}, w.failure
 		case s.Epoch != w.assignment.Epoch:
 			w.stopReading()
 			w.assignment, w.checkpoint, w.amid = s.Assignment, 0, false
@@ -79,12 +91,12 @@ func (w *Worker) Next(ctx context.Context) (Batch, error) {
 			w.member.Yield(s.Epoch)
 		case len(s.Slots) == 0 || !time.Now().Before(s.Until):
 			awaitOrEnd(ctx, s.Changed, time.After(pb.GroupReportEvery))
+		case w.failure != nil:
+			return Batch{}, w.failure
 		case w.waiting != nil:
 			return w.handOut(), nil
 		default:
-			if err := w.read(ctx); err != nil {
-				return Batch{}, err
-			}
+			w.read(ctx)
 		}
 		if ctx.Err() != nil {
 			return Batch{}, causeOf(ctx)
@@ -101,43 +113,45 @@ func (w *Worker) handOut() Batch {
 }
 
 // read waits for a batch, but only briefly, since the group may want something meanwhile.
-func (w *Worker) read(ctx context.Context) error {
-	if w.reader == nil {
-		return w.startReading(ctx)
+func (w *Worker) read(ctx context.Context) {
+	if w.feed == nil {
+		w.feed = w.startReading()
 	}
 	brief, cancel := context.WithTimeout(ctx, pb.GroupReportEvery/5)
 	defer cancel()
-	b, err := w.reader.Next(brief)
-	if err == nil {
-		w.waiting = &b
-	} else if brief.Err() != nil {
-		return nil
+	if !awaitOrEnd(brief, w.feed.opened, nil) {
+		return
 	}
-	return err
+	if w.failure = w.feed.err; w.failure != nil {
+		return
+	}
+	if b, err := w.feed.reader.Next(brief); err == nil {
+		w.waiting = &b
+	} else if brief.Err() == nil {
+		w.failure = err
+	}
 }
 
-func (w *Worker) startReading(ctx context.Context) error {
+func (w *Worker) startReading() *workerFeed {
 	a, o := w.assignment.message, w.options
 	o.From, o.Snapshot, o.slots = new(Timestamp(a.GetFrom())), a.GetSnapshot(), a.GetSlots()
 	reading, abandon := context.WithCancel(w.open)
-	stop := context.AfterFunc(ctx, abandon)
-	r, err := w.client.Read(reading, o)
-	if !stop() || err != nil {
-		if abandon(); err == nil {
-			r.Close()
-		}
-		return err
-	}
-	w.reader = r
-	go func() { <-r.done; abandon() }()
-	return nil
+	f := &workerFeed{abandon: abandon, opened: make(chan struct{})}
+	go func() {
+		defer close(f.opened)
+		f.reader, f.err = w.client.Read(reading, o)
+	}()
+	return f
 }
 
 func (w *Worker) stopReading() {
-	if w.reader != nil {
-		w.reader.Close()
+	if f := w.feed; f != nil {
+		f.abandon()
+		if <-f.opened; f.reader != nil {
+			f.reader.Close()
+		}
 	}
-	w.reader, w.waiting = nil, nil
+	w.feed, w.waiting, w.failure = nil, nil, nil
 }
 
 // Batches yields the worker's batches. It yields the reason for ending as its last item.

@@ -26,7 +26,7 @@ type fact func(s *site) (check func(next *site, lossless bool))
 
 // factsByRecord has a row for each of control's records. Those without a fact describe only the cluster's own nodes.
 var factsByRecord = map[string][]fact{
-	"sinks": {aDiscard, aLogsLength}, "sink-records": {anOrder, aReceipt, aPause, aReload}, "horizon": {anAcknowledgement}, "the stores' markers": {anID}, "imports": {anImport},
+	"sinks": {aDiscard, aLogsLength}, "sink-records": {anOrder, aReceipt, aPause, aReload}, "horizon": {anAcknowledgement, aGroup}, "the stores' markers": {anID}, "imports": {anImport},
 	"range-ids": nil, "roster": nil, "counters": nil, "placed": nil, "stranded": nil, "permits": nil, "restore": nil, "placement-orders": nil,
 }
 
@@ -269,9 +269,10 @@ func TestANewClusterHasEachFactOrKnowsThatItIsMissing(t *testing.T) {
 			p := startPair(t, cluster.Config{}, t.TempDir())
 			p.primary.payOnce("before the backup")
 			p.primary.importAndDelete("early")
-			must(t, p.primary.feed.Ack(t.Context(), "reader", p.primary.now()))
+			must(t, p.primary.feed.Ack(t.Context(), "reader", p.primary.now()), p.primary.feed.Ack(t.Context(), "early", p.primary.now()))
 			p.documented("backup").succeeds()
 			log := p.documented("sink backup")
+			must(t, p.primary.feed.Ack(t.Context(), "early", p.primary.now()))
 			var checks []func(*site, bool)
 			for record, facts := range factsByRecord {
 				for _, f := range facts {

@@ -57,6 +57,10 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 		if err := s.updateSinkRecords(ctx, func(r *pb.SinkRecords) { r.Revision++ }); err != nil {
 			return nil, unavailable(err)
 		}
+		if holds, err = s.passNamesOn(ctx, now); err != nil {
+			return nil, unavailable(err)
+		}
+		resp.Origin.Consumers = s.policy().List(holds, "")
 	}
 	if s.keepsSinkRecords() {
 		resp.Origin.SinkRecords = s.carriedSinkRecords(now)

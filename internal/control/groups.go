@@ -35,7 +35,7 @@ func (s service) ReportToGroup(ctx context.Context, req *pb.ReportToGroupRequest
 		return nil, status.Errorf(codes.InvalidArgument, "%d is ahead of the oracle, which is at %s", highest, now)
 	}
 	var resp *pb.ReportToGroupResponse
-	err = s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
+	err = s.changeName(ctx, req.Report.Group, givesLease, func(r *pb.HorizonRecord) error {
 		if name := req.Report.Group; req.Report.CrewSize == 0 && horizon.Find(r, name).GetOwner() == 0 && sinks.Uses(s.sinks.Local(), name) {
 			return status.Error(codes.FailedPrecondition, pb.NameOfSink(name).Error())
 		}

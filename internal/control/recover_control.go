@@ -39,8 +39,6 @@ const (
 	unheardLead = 4 * time.Second
 	// maxClockWait is how long a rebuild waits for control's clocks to reach what the stores have heard.
 	maxClockWait = 30 * time.Second
-	// recoveryHold keeps history for the consumers whose holds were lost with control.
-	recoveryHold = "recovered-consumers"
 )
 
 var errAwaitsRebuild = errors.New("control is empty, and waits to be rebuilt: restart every store, and run `rangefeed recover control`. For a new cluster, start control without --recover")
@@ -209,7 +207,7 @@ func (s *server) rebuild(ctx context.Context, plan *rebuild.Plan) error {
 	err := s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
 		_, spared := plan.History.Encode()
 		horizon.RaiseEach(r, horizons.Of(uint64(plan.Horizon), spared))
-		return horizon.HoldAll(r, recoveryHold, timestamp.TS(plan.Timelines[0].Began))
+		return horizon.HoldAll(r, pb.RecoveryHold, timestamp.TS(plan.Timelines[0].Began))
 	})
 	if err != nil {
 		return err

@@ -230,8 +230,10 @@ type GroupAssignment struct {
 	// The group wants the worker to yield at its next checkpoint.
 	Yield bool `protobuf:"varint,3,opt,name=yield,proto3" json:"yield,omitempty"`
 	// What the worker's feed is to begin with.
-	From          uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
-	Snapshot      bool   `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	From     uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	Snapshot bool   `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The name did not exist before this report. Perhaps it is misspelt.
+	New           bool `protobuf:"varint,6,opt,name=new,proto3" json:"new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *GroupAssignment) GetFrom() uint64 {
 func (x *GroupAssignment) GetSnapshot() bool {
 	if x != nil {
 		return x.Snapshot
+	}
+	return false
+}
+
+func (x *GroupAssignment) GetNew() bool {
+	if x != nil {
+		return x.New
 	}
 	return false
 }
@@ -822,13 +831,14 @@ const file_group_proto_rawDesc = "" +
 	"\twants_all\x18\v \x01(\bR\bwantsAll\x12\x16\n" +
 	"\x06ticket\x18\f \x01(\x06R\x06ticketB\f\n" +
 	"\n" +
-	"_deletions\"\x9c\x01\n" +
+	"_deletions\"\xae\x01\n" +
 	"\x0fGroupAssignment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05slots\x18\x02 \x01(\v2\x17.rangefeed.v1.FeedSlotsR\x05slots\x12\x14\n" +
 	"\x05yield\x18\x03 \x01(\bR\x05yield\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x1a\n" +
-	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\"\xa3\x01\n" +
+	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\x12\x10\n" +
+	"\x03new\x18\x06 \x01(\bR\x03new\"\xa3\x01\n" +
 	"\tFeedSlots\x122\n" +
 	"\x05slots\x18\x01 \x03(\v2\x1c.rangefeed.v1.FeedSlots.SlotR\x05slots\x120\n" +
 	"\bkey_part\x18\x02 \x01(\v2\x15.rangefeed.v1.KeyPartR\akeyPart\x1a0\n" +

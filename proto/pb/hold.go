@@ -14,6 +14,12 @@ var ErrNameTaken = errors.New("the name is taken")
 // HeldFrom returns the timestamp above which h keeps history.
 func (h *Hold) HeldFrom() uint64 { return max(h.GetTs(), h.GetRestarted()) }
 
+// RecoveryHold keeps history for the consumers whose holds were lost with control. After any disaster, deleting it says that all of them are back.
+const RecoveryHold = "recovered-consumers"
+
+// ErrNamesPassedOn refuses an acknowledgement, a lease or any other change of a name that the promoted cluster would not know of.
+var ErrNamesPassedOn = errors.New("this cluster is demoted, and has passed its consumers and groups on to its standby: use the promoted cluster's addresses, or undo the demotion")
+
 // LacksRows reports whether the consumer has begun a snapshot, and has since acknowledged no checkpoint that follows its last row.
 func (h *Hold) LacksRows() bool { return h.GetPartialThrough() != 0 }
 

@@ -25,12 +25,13 @@ from .calls import Call, Key, Query, T, Timestamp
 from .core import READ_BYTES, BaseClient, BaseFeed
 from .errors import DeletionsDiffer, Refused
 from .events import Change, Checkpoint, Consumer, Event, Sum, Transaction
-from .groups import POLL, REPORT_EVERY, Assignment, BaseWorker
-from .nodes import TRANSIENT, Nodes, Outpaced, Tries, failure, keep_alive, log
+from .groups import POLL, REPORT_EVERY, Assignment, BaseWorker, Standing
+from .nodes import TRANSIENT, Hosts, Nodes, Outpaced, Tries, failure, keep_alive, log
 
 __all__ = ["Client", "Feed", "Worker"]
 
 _TURNS_FOR_A_READ = 4  # Of the event loop, in which a read of bytes that have arrived is sure to end.
+_TURN_EVERY = 0.001  # Seconds. A loop that is behind never waits, and acknowledgements and reports each need many turns.
 
 
 class Client(BaseClient["Feed", "Worker"]):
@@ -96,6 +97,7 @@ class Feed(BaseFeed):
         self._connection: _Connection | None = None
         self._advancing: asyncio.Task[None] | None = None
         self._reading: asyncio.Task[bytes] | None = None
+        self._turn_due = 0.0
         self._background: TaskAcks = TaskAcks(str(query.get("consumer")), partial(_call, nodes))
 
     def __await__(self) -> Generator[Any, None, "Feed"]:
@@ -131,7 +133,9 @@ class Feed(BaseFeed):
         return self
 
     async def __anext__(self) -> Event:
-        if self._fresh and self._put_back is None:
+        if self._unfinished and not self._over:
+            raise RuntimeError("a wait of transactions() was cancelled amid a transaction: go on with transactions(), which has its first changes")
+        if self._fresh and self._put_back is None and not self._over and time.monotonic() < self._turn_due:
             return self._fresh.popleft()
         event = await self._take()
         if event is None:
@@ -146,18 +150,10 @@ class Feed(BaseFeed):
     def checkpoints(self) -> AsyncIterator[Checkpoint]:
         return _Only(self, Checkpoint)
 
-    async def transactions(self) -> AsyncIterator[Transaction]:
-        """Yields whole transactions, each held in memory. The feed is closed when the loop ends or is cancelled."""
+    def transactions(self) -> AsyncIterator[Transaction]:
+        """Gives whole transactions, each held in memory."""
         self._refuse_parts_of_transactions()
-        changes: list[Change] = []
-        try:
-            while (event := await self._take()) is not None:
-                for whole in self._gather(changes, event):
-                    yield whole
-                if self._put_back is None and self._acks_for_program(event):
-                    await self.ack()
-        finally:
-            self._give_up()
+        return _Transactions(self)
 
     async def ack(self, *, all_done: bool = False) -> None:
         """Acknowledges `checkpoint` as the feed's consumer. See `rangefeed.Feed.ack`."""
@@ -173,12 +169,17 @@ class Feed(BaseFeed):
 
     async def _take(self) -> Event | None:
         """Returns the next event, or None once the feed is over."""
+        if (now := time.monotonic()) >= self._turn_due:
+            self._turn_due = now + _TURN_EVERY
+            await asyncio.sleep(0)
         try:
             while (event := self._next_event()) is None and not self._over:
                 if self._merger.held is None:
                     await self._wait()
                 else:
                     self._merger.looked(await self._look())
+            if event is None:
+                self._check_end()
         except Exception:
             self._give_up()
             raise
@@ -250,7 +251,7 @@ class Worker(BaseWorker):
     async def __aenter__(self) -> "Worker":
         """Returns once the worker has joined its group."""
         if self._reporter is None:
-            self._standing = await _call(self._client._nodes, self._report())
+            self._standing = await self._send_report()
             self._reporter = asyncio.create_task(self._keep_reporting())
         return self
 
@@ -260,6 +261,8 @@ class Worker(BaseWorker):
     async def aclose(self) -> None:
         """Sends the last `ack`, and hands the slots to the other workers. If that takes over five seconds, the group frees them by itself."""
         self._closed = True
+        if self._is_forked():
+            return
         self._stop_reading()
         self._hurry()
         if self._reporter is not None:
@@ -282,7 +285,10 @@ class Worker(BaseWorker):
                     await asyncio.sleep(POLL)
                 else:
                     self._feed = self._feed or self._client._feed(dict(self._feed_query))
-                    self._waiting = await anext(self._feed)
+                    try:
+                        self._waiting = await anext(self._feed, None)
+                    except Refused as refusal:
+                        self._waiting = refusal
             raise StopAsyncIteration
         finally:
             self._left_at = time.monotonic()
@@ -303,12 +309,34 @@ class Worker(BaseWorker):
                 rest.cancel()
                 self._hurried.clear()
                 if self._closed:
-                    await _call(self._client._nodes, self._report(leave=True))
+                    await self._send_report(leave=True)
                     return
                 if not self._is_absent():
-                    self._standing = await _call(self._client._nodes, self._report())
+                    self._standing = await self._send_report()
         except Exception as error:
             self._failure = error
+
+    async def _send_report(self, leave: bool = False) -> Standing:
+        return await _call(self._client._nodes, self._report(leave), self._hosts)
+
+
+class _Transactions(AsyncIterator[Transaction]):
+    """Is no generator, for the same reason as `_Only`."""
+
+    def __init__(self, feed: Feed) -> None:
+        self._feed = feed
+
+    async def __anext__(self) -> Transaction:
+        feed = self._feed
+        while (event := await feed._take()) is not None:
+            if (whole := feed._gather(event)) is not None:
+                return whole
+            if feed._acks_for_program(event):
+                await feed.ack()
+        raise StopAsyncIteration
+
+    async def aclose(self) -> None:
+        self._feed._give_up()
 
 
 class _Only(AsyncIterator[T]):
@@ -369,7 +397,8 @@ class _Connection:
         dial = partial(asyncio.open_connection, port=node.port, ssl=self._tls, server_hostname=self._tls and node.hostname, limit=READ_BYTES)
         if _is_ip(node.hostname or ""):  # Looking it up would take a thread.
             return await dial(node.hostname)
-        *others, last = self._tries.in_turn(await asyncio.get_running_loop().getaddrinfo(node.hostname, node.port, type=socket.SOCK_STREAM))
+        found = self._tries.known() or await asyncio.get_running_loop().getaddrinfo(node.hostname, node.port, type=socket.SOCK_STREAM)
+        *others, last = self._tries.in_turn(found)
         for host in others:
             with suppress(OSError):
                 return await dial(host)
@@ -416,8 +445,8 @@ def _is_ip(host: str) -> bool:
     return True
 
 
-async def _call(nodes: Nodes, call: Call[T]) -> T:
-    tries = Tries(nodes)
+async def _call(nodes: Nodes, call: Call[T], hosts: Hosts | None = None) -> T:
+    tries = Tries(nodes, hosts)
     while True:
         await asyncio.sleep(tries.pause)
         try:

@@ -3,6 +3,7 @@
 The program's side and the reporting side each replace only attributes of their own, so neither takes a lock.
 """
 
+import os
 import secrets
 import time
 from abc import ABC, abstractmethod
@@ -13,7 +14,9 @@ import xxhash
 
 from . import calls
 from .calls import Call, Key, Query
+from .errors import Refused
 from .events import Change, Checkpoint, Event
+from .nodes import Hosts, log
 
 SLOTS = 64
 REPORT_EVERY, LEASE = 0.25, 2.5
@@ -46,13 +49,15 @@ class BaseWorker(ABC):
     def __init__(self, group: str, keys: Query, options: Query, if_new: str | None, parts: int, separator: Key) -> None:
         self.assignment = Assignment(0, ())
         """The last that the loop has been given."""
-        self._path = calls.group_path(group)
+        self._group, self._path = group, calls.group_path(group)
         self._parts, self._separator = parts, separator.encode() if isinstance(separator, str) else separator
         self._report_query: Query = keys | {"worker": secrets.token_hex(16)} | ({} if if_new is None else {"if_new": if_new})
         if parts:
             self._report_query |= {"parts": str(parts), "separator_base64": calls.encode(separator)}
         self._feed_query = keys | options
-        self._waiting: Event | None = None
+        self._process = os.getpid()
+        self._hosts: Hosts = {}  # A slow name server would otherwise use up each lease before its report is sent.
+        self._waiting: Event | Refused | None = None  # A refusal waits for the lease too, since that of a former epoch's feed means nothing.
         self._checkpoint, self._amid, self._closed = 0, False, False
         self._left_at: float | None = time.monotonic()  # When the program was last given an event, unless it has come back.
         self._said = (0, 0, False)  # An epoch, the checkpoint that the program is done with, and whether it has yielded.
@@ -80,8 +85,12 @@ class BaseWorker(ABC):
     def _ready(self) -> Event | Assignment | None:
         if self._failure is not None:
             raise self._failure
+        if self._is_forked():
+            raise RuntimeError("this worker has joined its group in another process: call join() after the fork, in the process that reads")
         standing = self._standing
         if standing.assignment.epoch != self.assignment.epoch:
+            if self.assignment.slots and not self._said[2]:
+                log.warning("the group has not heard from this worker for seconds, and has taken its slots; what it had not acknowledged is read again")
             self._stop_reading()
             self._waiting, self._checkpoint, self._amid = None, 0, False
             self.assignment, self._said = standing.assignment, (standing.assignment.epoch, 0, False)
@@ -93,12 +102,17 @@ class BaseWorker(ABC):
             self._hurry()
         if self._waiting is None or not self._may_read():
             return None
-        event, self._waiting = self._waiting, None
+        if isinstance(event := self._waiting, Refused):
+            raise event
+        self._waiting = None
         if isinstance(event, Checkpoint):
             self._checkpoint, self._amid = event.ts, False
         elif isinstance(event, Change):
             self._amid = True
         return event
+
+    def _is_forked(self) -> bool:
+        return os.getpid() != self._process
 
     def _may_read(self) -> bool:
         standing = self._standing
@@ -115,6 +129,8 @@ class BaseWorker(ABC):
             query |= {"done": str(done), "yield": str(yielded).lower()}
 
         def decode(reply: Any) -> Standing:
+            if reply.get("new"):
+                log.warning("group %r is new: it has acknowledged nothing yet, and starts from %s", self._group, reply["from"])
             feed: Query = {"from": reply["from"], "slots": reply["slots"], "snapshot": str(reply["snapshot"]).lower()}
             return Standing(Assignment(int(reply["epoch"]), tuple(reply["owns"])), feed, reply["yield"], sent_at + LEASE)
 

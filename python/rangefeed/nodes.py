@@ -30,6 +30,10 @@ _SECONDS_BETWEEN_WARNINGS = 10
 _KEEP_ALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 
 
+Hosts = dict[str, Sequence[tuple[Any, ...]]]
+"""What `getaddrinfo` has found for each address, since that last failed."""
+
+
 class Outpaced(ConnectionError):
     def __init__(self, other: str, steps: int) -> None:
         super().__init__(f"the node is silent while {other} answers")
@@ -65,8 +69,9 @@ def read_certs(certs: Path | None) -> ssl.SSLContext | None:
 class Tries:
     """Paces the tries of one call or feed, going round the nodes."""
 
-    def __init__(self, nodes: Nodes) -> None:
-        self.nodes = nodes
+    def __init__(self, nodes: Nodes, hosts: Hosts | None = None) -> None:
+        """Calls that share `hosts` look a name up again only after a failure."""
+        self.nodes, self._hosts = nodes, hosts
         self.silence = nodes.silence
         """How long the node may send nothing."""
         self.pause = 0.0
@@ -82,8 +87,13 @@ class Tries:
     def address(self) -> str:
         return self.nodes.addresses[self._at % len(self.nodes.addresses)]
 
+    def known(self) -> Sequence[tuple[Any, ...]] | None:
+        return None if self._hosts is None else self._hosts.get(self.address)
+
     def in_turn(self, found: Sequence[tuple[Any, ...]]) -> list[str]:
         """Orders the hosts that `getaddrinfo` has found for `address`. Each round begins with another, since one may accept connections and stay silent."""
+        if self._hosts is not None:
+            self._hosts[self.address] = found
         hosts: list[str] = [info[4][0] for info in found]
         if rounds := self._at // len(self.nodes.addresses):
             hosts.sort()  # A resolver that rotates its answers could otherwise undo the turn.
@@ -136,6 +146,8 @@ class Tries:
     def failed(self, error: Exception) -> None:
         """Turns to the next node, or raises Unavailable."""
         nodes, now = self.nodes, time.monotonic()
+        if self._hosts is not None:
+            self._hosts.pop(self.address, None)
         if self._failing_since is None:
             self._failing_since = self._warned_at = now
             log.warning("capture node %s failed; trying again: %r", self.address, error)

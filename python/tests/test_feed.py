@@ -9,6 +9,7 @@ import logging
 import socket
 import struct
 import threading
+import time
 import unittest
 import weakref
 from datetime import datetime, timezone
@@ -49,7 +50,7 @@ class FeedTest(unittest.TestCase):
     client: Any = Client
 
     def serve(self, *connections: list[Any], healthy: bool = True, address: str = "127.0.0.1:{}", **options: Any) -> Client:
-        """Returns a client whose successive connections get these events. A float is a pause."""
+        """Returns a client whose successive connections get these events. A float is a pause, and so is an Event until it is set."""
         script, done = list(connections), threading.Event()
         queries: list[dict[str, str]] = []
         paths: list[str] = []
@@ -83,6 +84,8 @@ class FeedTest(unittest.TestCase):
                 for event in events:
                     if event is SILENCE:
                         done.wait()
+                    elif isinstance(event, threading.Event):
+                        event.wait(60)
                     elif isinstance(event, float):
                         done.wait(event)
                     else:
@@ -294,7 +297,7 @@ class FeedTest(unittest.TestCase):
         events = [checkpoint(11), B, checkpoint(13, B), checkpoint(14), checkpoint(later), checkpoint(half_hold), END]
         for loop, (options, handle, want) in itertools.product(("changes", "transactions"), (
             ({}, lambda client, feed: feed.ack(all_done=True), [11, 13, later, half_hold]),
-            ({}, lambda client, feed: feed.ack(), [11, half_hold]),  # The item may still wait in a batch.
+            ({}, lambda client, feed: feed.ack(), [11]),  # The item may still wait in a batch, however long that takes.
             ({}, lambda client, feed: client.ack("c", B.ts), [11, 13, 13, later, half_hold]),
             ({}, lambda client, feed: None, [11]),
             ({}, lambda client, feed: (feed.history, feed.ack(all_done=True)), [11]),
@@ -472,7 +475,7 @@ class FeedTest(unittest.TestCase):
 
     def test_a_second_loop_over_transactions_misses_nothing(self) -> None:
         feed = self.serve([A, B, C, checkpoint(14, A, B, C), END]).read()
-        first = feed.transactions()  # While this lives, the feed is open.
+        first = feed.transactions()
         self.assertEqual([t.changes for t in (next(iter(first)), *feed.transactions())], [(A,), (B, C)])
 
     def test_a_snapshot_is_asked_for_clearly_or_refused(self) -> None:
@@ -542,6 +545,33 @@ class AsyncFeedTest(FeedTest):
                     return got
 
         self.assertEqual(self.loop.run_until_complete(asyncio.wait_for(poll(), 30)), [A, B, C])
+
+    def test_a_wait_that_is_cancelled_amid_a_transaction_loses_none_of_it(self) -> None:
+        feed = self.serve([B, rest := threading.Event(), C, checkpoint(14, B, C), END], silence=60).read().inner
+
+        async def poll() -> list[Transaction]:
+            transactions = feed.transactions()
+            while not feed._unfinished:
+                with self.assertRaises(asyncio.TimeoutError):
+                    await asyncio.wait_for(anext(transactions), 0.01)
+            with self.assertRaisesRegex(RuntimeError, "amid a transaction"):
+                await anext(feed)
+            rest.set()
+            return [whole async for whole in transactions]
+
+        self.assertEqual(self.loop.run_until_complete(poll()), [Transaction(B.ts, (B, C))])
+
+    def test_a_loop_that_is_behind_lets_other_tasks_run(self) -> None:
+        changes = [Change(11, b"%03d" % i, b"") for i in range(40)]
+        feed, turns = self.serve([b"".join(map(encode, changes)), END]).read().inner, set[int]()
+
+        async def compute() -> None:
+            async for change in feed:
+                self.loop.call_soon(turns.add, len(turns))
+                time.sleep(0.002)
+
+        self.loop.run_until_complete(compute())
+        self.assertGreater(len(turns), len(changes) // 2)
 
     def test_a_feed_that_has_not_connected_leaves_an_unfinished_snapshot_guarded(self) -> None:
         client = self.serve([Row(b"a", b"1"), END], [{"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}])

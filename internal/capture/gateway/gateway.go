@@ -166,17 +166,23 @@ func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request, at *place) err
 		ts, err = t.run(ctx, db, g.history)
 		return err
 	})
-	if _, unknown := errors.AsType[*kv.UnknownError](err); unknown {
-		if t.marker != nil {
-			return httpapi.Unavailable("%v; send it again with the same id", err)
-		}
-		return httpapi.Errorf(http.StatusGatewayTimeout, "outcome_unknown", "%v; read its keys to find out, and give transactions an id so that they can be sent again", err)
-	}
 	if err != nil {
-		return refusal(err)
+		return t.failure(err)
 	}
 	httpapi.WriteJSON(w, map[string]kv.Timestamp{"ts": ts})
 	return nil
+}
+
+// failure keeps a 503 for the requests that have written nothing, with an id or without.
+func (t txn) failure(err error) error {
+	if _, unknown := errors.AsType[*kv.UnknownError](err); !unknown {
+		return refusal(err)
+	}
+	advice := "read its keys to find out, and give transactions an id so that they can be sent again"
+	if t.marker != nil {
+		advice = "send it again with the same id"
+	}
+	return httpapi.Errorf(http.StatusGatewayTimeout, "outcome_unknown", "%v; %s", err, advice)
 }
 
 // refusal turns an error after which nothing has been written into an answer.

@@ -44,12 +44,6 @@ func consumerUnknown(name string) *httpapi.Error {
 		"which later starts ignore", name)
 }
 
-// consumerMayBeLost refuses to start at the present under a name whose place a restore may have lost.
-func consumerMayBeLost(name string) *httpapi.Error {
-	return httpapi.Errorf(http.StatusConflict, httpapi.CodeConsumerUnknown, "this cluster was restored, and has no consumer named %q: if the restore lost it, "+
-		"a start at the present would skip changes. Ask for a snapshot, give a from, or first acknowledge the name at the timestamp where it should start", name)
-}
-
 // refusal turns an error of the layers below into an *httpapi.Error. Whatever is
 // not known to be final asks the caller to try again.
 func refusal(err error) error {
@@ -79,6 +73,8 @@ func refusal(err error) error {
 		return &httpapi.Error{Status: http.StatusConflict, Code: httpapi.CodeDataLost, Message: lossy.Message, Losses: lossy.Losses}
 	case errors.As(err, &relayed):
 		return httpapi.Errorf(http.StatusConflict, httpapi.CodeHistoryDiverged, "%s", relayed.Message)
+	case errors.As(err, &control) && control.Message == pb.ErrNamesPassedOn.Error(): // Its caller waits, since the demotion may be undone.
+		return httpapi.Unavailable("%s", control.Message)
 	case errors.As(err, &control) && control.Code == codes.InvalidArgument:
 		return httpapi.BadRequest("%s", control.Message)
 	case errors.As(err, &control) && control.Code == codes.ResourceExhausted:

@@ -47,13 +47,16 @@ func (s *Server) reportToGroup(ctx context.Context, report *pb.GroupReport, keys
 		}
 		if report.Epoch == 0 && !report.Leave && report.CrewSize == 0 {
 			req.Keys = pb.HoldKeys(keys)
-			if req.Begin, err = s.beginningOf(ctx, report.Group, begin); err != nil {
+			if req.Begin, err = s.beginningOf(ctx, report.Group, keys, begin); err != nil {
 				return err
 			}
 		}
 		a, err = s.cfg.Control.ReportToGroup(ctx, req)
 		if err == nil && a.GetEpoch() == 0 && !report.Leave {
 			return httpapi.Unavailable("the group has more workers than its %d slots can use; this one can join once another has gone", pb.GroupSlots)
+		}
+		if err == nil {
+			a.New = req.Begin != nil
 		}
 		return groupRefusal(report.Group, err)
 	})
@@ -71,16 +74,19 @@ func checkReport(report *pb.GroupReport, partition change.Partition) (begin ifNe
 }
 
 // beginningOf returns where a group that does not exist is to begin, or nil if it does exist.
-func (s *Server) beginningOf(ctx context.Context, name string, begin ifNew) (*uint64, error) {
+func (s *Server) beginningOf(ctx context.Context, name string, keys span.Set, begin ifNew) (*uint64, error) {
 	if _, err := s.cfg.Control.Horizon(ctx); err != nil { // That refuses while a restore is filling the cluster.
 		return nil, err
 	}
-	_, err := s.cfg.Control.Consumer(ctx, name)
-	if !errors.Is(err, uplink.ErrNoConsumer) {
+	hold, err := s.cfg.Control.Consumer(ctx, name)
+	if hold.GetInDoubt() {
+		return nil, nameInDoubt(hold)
+	} else if !errors.Is(err, uplink.ErrNoConsumer) {
 		return nil, err
 	}
 	r := request{consumer: name, ifNew: begin}
-	if err := r.chooseBeginning(nil, errors.Is(err, uplink.ErrConsumerMayBeLost)); err != nil {
+	r.Keys = keys
+	if err := s.chooseBeginning(ctx, &r, nil, errors.Is(err, uplink.ErrConsumerMayBeLost)); err != nil {
 		return nil, err
 	}
 	if begin.from != nil {
@@ -95,8 +101,8 @@ func groupRefusal(name string, err error) error {
 	old, _ := errors.AsType[*timestamp.TooOldError](err)
 	switch {
 	case errors.Is(err, uplink.ErrNoConsumer):
-		return httpapi.Errorf(http.StatusConflict, httpapi.CodeConsumerUnknown, "the group %q has been deleted; start its workers again to create it anew", name)
-	case refused != nil && refused.Code == codes.FailedPrecondition:
+		return httpapi.Errorf(http.StatusConflict, httpapi.CodeConsumerUnknown, "the group %q has been deleted, or lost in a disaster; start its workers again", name)
+	case refused != nil && refused.Code == codes.FailedPrecondition && refused.Message != pb.ErrNamesPassedOn.Error():
 		return nameTaken(refused.Message + "; all workers of a group must give the same keys, and group them by the same parts")
 	case old != nil:
 		e := httpapi.ResumeTooOld(old.TS, old.Horizon)
@@ -148,7 +154,7 @@ func (s *Server) postReport(w http.ResponseWriter, r *http.Request) error {
 	slots, err := proto.Marshal(a.GetSlots())
 	if err == nil {
 		httpapi.WriteJSON(w, map[string]any{
-			"epoch": strconv.FormatUint(a.GetEpoch(), 10), "owns": indexes, "yield": a.GetYield(),
+			"epoch": strconv.FormatUint(a.GetEpoch(), 10), "owns": indexes, "yield": a.GetYield(), "new": a.GetNew(),
 			"from": timestamp.TS(a.GetFrom()), "snapshot": a.GetSnapshot(), "slots": base64.RawURLEncoding.EncodeToString(slots),
 		})
 	}

@@ -71,6 +71,8 @@ type request struct {
 	start    timeline.Position
 	// loaded is for the positions of its whole checkpoints.
 	loaded timestamp.TS
+	// holdLeft is how long its consumer's hold had yet to last.
+	holdLeft time.Duration
 }
 
 func (r *request) evidenceKeys() timeline.Keys { return timeline.KeysOf(r.Keys, r.Partition) }
@@ -221,7 +223,7 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	if err := r.chooseBeginning(hold, mayBeLost); err != nil {
+	if err := s.chooseBeginning(ctx, r, hold, mayBeLost); err != nil {
 		return err
 	}
 	horizon, err := s.horizonFor(ctx, r, hold, horizon)
@@ -241,6 +243,9 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 		}
 		view, _ := s.cfg.Control.View()
 		r.From = min(now, view.Lineage.Final())
+		if r.ifNew.given() && r.consumer != "" { // A job that reads up to the present has chosen its until before this call.
+			r.From = min(r.From, r.Until)
+		}
 	}
 	// A position of another history may also be ahead of the oracle or below the
 	// horizon, and the advice for those would hide what has happened.
@@ -269,6 +274,9 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	if err := s.checkLosses(r); err != nil {
 		return err
 	}
+	if !r.hasFrom && hold.GetInDoubt() && (!r.snapshot || r.ifNew.snapshot) {
+		return nameInDoubt(hold)
+	}
 	return s.startConsumer(ctx, r, hold, horizon, now)
 }
 
@@ -288,6 +296,7 @@ func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, h
 	if s.claimKeys(r, hold, claim) || !recorded || hold.PartialThrough < claim.PartialThrough {
 		hold, err = s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, claim, r.deletions)
 	}
+	r.holdLeft = timestamp.TS(hold.GetExpires()).Sub(now)
 	if r.snapshot {
 		r.loaded = timestamp.TS(hold.GetPartialThrough())
 	}

@@ -82,6 +82,23 @@ func (g group) report(report *pb.GroupReport, now timestamp.TS) *pb.GroupAssignm
 	return g.assignment(w, report.KeyPart)
 }
 
+// LeasesEnd returns when the last lease that any group or crew has given is sure to be over.
+func LeasesEnd(r *pb.HorizonRecord) timestamp.TS {
+	var heard uint64
+	note := func(g *pb.GroupRecord) {
+		if len(g.GetWorkers()) > 0 {
+			heard = max(heard, g.Heard)
+		}
+	}
+	for _, h := range r.Holds {
+		note(h.Group)
+	}
+	for _, c := range r.Crews {
+		note(c.Group)
+	}
+	return timestamp.TS(heard).Add(recordEvery + pb.GroupLease)
+}
+
 // admitWorker returns the group's hold, which it creates or makes a group's if need be.
 func admitWorker(r *pb.HorizonRecord, req *pb.ReportToGroupRequest) (*pb.Hold, error) {
 	name := req.Report.Group

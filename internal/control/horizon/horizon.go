@@ -56,7 +56,7 @@ func (p Policy) Expires(ts timestamp.TS) timestamp.TS {
 
 // lapses returns when a hold stops counting.
 func (p Policy) lapses(r *pb.HorizonRecord, h *pb.Hold) timestamp.TS {
-	at := p.Expires(timestamp.TS(h.HeldFrom()))
+	at := p.Expires(timestamp.TS(max(h.HeldFrom(), h.Renewed)))
 	if h.Passed != 0 && h.HeldFrom() < goneBelow(r, h.Keys) {
 		return min(at, p.Leaps.after(timestamp.TS(h.Passed), Grace))
 	}
@@ -167,7 +167,7 @@ func ack(r *pb.HorizonRecord, name string, ts timestamp.TS, keys *pb.HeldKeys, h
 	if old != nil && !old.Provisional {
 		ts = max(ts, timestamp.TS(old.Ts))
 	}
-	h := &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough, SnapshotBegan: old.GetSnapshotBegan(), Keys: keys}
+	h := &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace(), PartialThrough: partialThrough, SnapshotBegan: old.GetSnapshotBegan(), Keys: keys, Renewed: old.GetRenewed()}
 	return placeFrom(r, h, horizonOf(r, keys))
 }
 
@@ -206,6 +206,20 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, claim *pb.Claim) (
 		}
 	}
 	return timestamp.TS(h.Ts), true, nil
+}
+
+// Renew keeps a hold from ageing while its reader has been sent no change, from since up to a checkpoint. The hold stays where it is, since the
+// reader may still be at work on its last change. Only the longest such stretch is left out, so a hold whose keys keep changing still lapses.
+func (p Policy) Renew(r *pb.HorizonRecord, name string, since, checkpoint, now timestamp.TS) {
+	const renewalsPerHold = 16 // Each is a durable write.
+	h := Find(r, name)
+	if h == nil || p.lapses(r, h) < now || h.HeldFrom() < goneBelow(r, h.Keys) {
+		return
+	}
+	from := timestamp.TS(h.HeldFrom())
+	if to := from.Add(checkpoint.Sub(max(since, from))); to.Sub(max(from, timestamp.TS(h.Renewed))) > p.MaxHold/renewalsPerHold {
+		h.Renewed = uint64(to)
+	}
 }
 
 // NotePartial records that a consumer's acknowledgements up to some timestamp, and all that it has made, may come without the rows of its snapshot.

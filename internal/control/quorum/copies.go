@@ -122,9 +122,3 @@ func (q *Quorum) AcceptCopies(ctx context.Context) error {
 
 // NewClusterID draws the id of a cluster that has been restored from copies.
 func NewClusterID() uint64 { return clusterID([]uint64{rand.Uint64()}) }
-
-// Restored reports whether the cluster has a parent or may have been set back, and so may lack some of the records that its consumers rely on.
-func (q *Quorum) Restored() bool {
-	lineage := q.oracle.Local().Lineage
-	return len(lineage.GetAncestors()) > 0 || lineage.GetSinksUnknownUntil() != 0
-}

@@ -115,6 +115,11 @@ func TestControlIsRebuiltFromTheStoresAtNewAddresses(t *testing.T) {
 	if resp := s.request(s.capture, "GET /v1/feed?consumer=billing&"+s.acceptingLosses(), ""); resp.StatusCode == http.StatusOK {
 		t.Error("a name whose acknowledgement was lost has started at the present")
 	}
+	// A snapshot would leave out deletes. The refusal offers a beginning that misses nothing.
+	refusal := s.call(s.capture, "GET /v1/feed?consumer=billing&if_new=snapshot&until=%d&%s", third[0].TS, s.acceptingLosses())
+	refusal.names(409, fmt.Sprintf("if_new=%d,", early.TS))
+	s.call(s.capture, "POST /v1/groups/eta/report?worker=1&if_new=snapshot").names(409, fmt.Sprintf("if_new=%d,", early.TS))
+	s.same(s.feed("consumer=billing&if_new=%d&%s", early.TS, s.acceptingLosses()).past(third[0].TS), slices.Concat(second, third))
 	if len(after.Consumers) != 1 || after.Consumers[0].Name != "recovered-consumers" {
 		t.Errorf("history is held for %+v", after.Consumers)
 	}

@@ -31,7 +31,7 @@ public final class Feed implements AutoCloseable {
   public enum Beginning {
     /** With a row for each live key. A consumer that is restarted before it has acknowledged the snapshot gets the rows again. */
     SNAPSHOT,
-    /** With the changes from now on. A restored cluster refuses this, since it may have lost the name. */
+    /** With the changes from now on. */
     NOW
   }
 
@@ -210,7 +210,7 @@ public final class Feed implements AutoCloseable {
   /** Null amid a snapshot. */
   private Position position;
 
-  private boolean over, failed;
+  private boolean over, ended, failed;
   private int heartbeats, advances, heartbeatsBorne = HEARTBEATS_BEFORE_LEAVING;
   private long acknowledgedTs, unacknowledgedChanges;
 
@@ -233,7 +233,10 @@ public final class Feed implements AutoCloseable {
     return new Builder(Addresses.parse(addresses));
   }
 
-  /** Waits for the next event. It returns null once the feed has reached its end, or has been closed. After a FeedException there is no more. */
+  /**
+   * Waits for the next event. It returns null once the feed has reached its end, which without an {@code until} is its closing.
+   * After a FeedException, or if the feed was closed before its {@code until}, it throws IllegalStateException.
+   */
   public Event next() throws FeedException, InterruptedException {
     if (failed) {
       throw new IllegalStateException("the feed has failed: open another");
@@ -259,6 +262,9 @@ public final class Feed implements AutoCloseable {
           leave(failure);
         }
       }
+      if (event == null && !ended && query.containsKey("until") && (position == null || position.ts() < Long.parseLong(query.get("until").get(0)))) {
+        throw new IllegalStateException("the feed was closed before its until: open another from its place");
+      }
       return event;
     } catch (FeedException failure) {
       failed = true;
@@ -280,7 +286,7 @@ public final class Feed implements AutoCloseable {
    * A feed from there, of the same keys and without {@code snapshot}, goes on with the next one. Only this module can read it.
    */
   public Position place() {
-    return lineage.place();
+    return lineage.place(merger);
   }
 
   /**
@@ -347,7 +353,14 @@ public final class Feed implements AutoCloseable {
     if (lines.has("Rangefeed-Warning")) {
       System.getLogger("io.rangefeed").log(System.Logger.Level.WARNING, lines.header("Rangefeed-Warning"));
     }
+    if (lines.has("Rangefeed-New-Consumer")) {
+      warnOfNewName(query.get("consumer").get(0), start.ts());
+    }
     position = lineage.inSnapshot ? null : start;
+  }
+
+  static void warnOfNewName(String name, long from) {
+    System.getLogger("io.rangefeed").log(System.Logger.Level.WARNING, "consumer \"" + name + "\" is new: it has acknowledged nothing yet, and starts from " + from);
   }
 
   private CaptureNodes.Request request(long deletions) {
@@ -428,7 +441,10 @@ public final class Feed implements AutoCloseable {
           return heartbeat(line.get("held_by") instanceof JsonObject held ? held.get("cause").getAsString() : null);
         }
         case "error" -> throw new FeedException(line);
-        case "end" -> close();
+        case "end" -> {
+          ended = true;
+          close();
+        }
         default -> {} // A later build may add types.
       }
       return null;

@@ -50,8 +50,9 @@ final class Lineage {
     last = new Change(start.ts(), ByteString.EMPTY, null, null);
   }
 
-  /** Returns a position that covers exactly the rows and changes that have been handed out. */
-  Position place() {
+  /** Returns a position that covers exactly the rows and changes that have been handed out. The checkpoints that were merged away count in the next one. */
+  Position place(Merger merged) {
+    Sum handed = this.handed.plus(merged.count, merged.digest), promised = this.promised.plus(merged.count, merged.digest);
     if (!inSnapshot && handed.count == 0) {
       return resume;
     }
@@ -91,7 +92,7 @@ final class Lineage {
 
   /** Returns the last change above the checkpoint, which a node need not send again, or null. */
   Change resumeAfter() {
-    return handed.count == 0 ? null : last;
+    return handed.count == 0 || last.ts() <= resume.ts() ? null : last;
   }
 
   /** Takes the sum of some changes that the node has not sent again. */

@@ -14,7 +14,7 @@ final class Merger {
   private boolean given;
   private long givenAt, until = System.nanoTime();
   /** Of the checkpoints that have been left out. */
-  private long count, digest;
+  long count, digest;
 
   /** Notes that the program wants more. */
   void asked() {

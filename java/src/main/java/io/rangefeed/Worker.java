@@ -38,7 +38,7 @@ public final class Worker implements AutoCloseable {
   private final Function<Map<String, List<String>>, Feed> feeds;
 
   private final CaptureNodes nodes;
-  private final String path;
+  private final String group, path;
   private final Map<String, List<String>> query;
   private final int parts;
   private final byte[] separator;
@@ -55,6 +55,9 @@ public final class Worker implements AutoCloseable {
   private Standing held = standing;
   private Feed feed;
   private Event waiting;
+  /** It waits for the lease too, since that of a former epoch's feed means nothing. */
+  private FeedException refusal;
+
   private long checkpoint;
   /** Changes have been handed out since the checkpoint. */
   private boolean amid;
@@ -62,6 +65,7 @@ public final class Worker implements AutoCloseable {
   Worker(CaptureNodes nodes, String group, Map<String, List<String>> query, int parts, ByteString separator, Function<Map<String, List<String>>, Feed> feeds)
       throws FeedException, InterruptedException {
     this.nodes = nodes;
+    this.group = group;
     this.query = query;
     this.parts = parts;
     this.separator = separator.toByteArray();
@@ -83,6 +87,9 @@ public final class Worker implements AutoCloseable {
         }
         Standing now = standing;
         if (now.epoch != held.epoch) {
+          if (!held.slots.isEmpty() && !said.yielded) {
+            LOG.log(System.Logger.Level.WARNING, "the group has not heard from this worker for seconds, and has taken its slots; what it had not acknowledged is read again");
+          }
           stopReading();
           held = now;
           said = new Said(now.epoch, 0, false);
@@ -94,11 +101,20 @@ public final class Worker implements AutoCloseable {
           hurry();
         } else if (said.yielded || now.slots.isEmpty() || Patience.millis() >= now.untilMs) {
           awaitNews(now);
+        } else if (refusal != null) {
+          throw refusal;
         } else if (waiting != null) {
           return handOut();
         } else {
           feed = feed != null ? feed : feeds.apply(held.feed);
-          waiting = feed.next();
+          try {
+            waiting = feed.next();
+          } catch (FeedException refused) {
+            if (refused.code().equals(FeedException.UNAVAILABLE)) {
+              throw refused;
+            }
+            refusal = refused;
+          }
         }
       }
       return null;
@@ -182,6 +198,7 @@ public final class Worker implements AutoCloseable {
     }
     feed = null;
     waiting = null;
+    refusal = null;
   }
 
   private synchronized void hurry() {
@@ -212,8 +229,8 @@ public final class Worker implements AutoCloseable {
           standing = report(false);
         }
       }
-    } catch (FeedException refusal) {
-      failure = refusal;
+    } catch (FeedException refused) {
+      failure = refused;
     } catch (InterruptedException | RuntimeException ended) {
       failure = new FeedException(FeedException.UNAVAILABLE, "the worker has stopped reporting to its group: " + ended);
     } finally {
@@ -240,6 +257,9 @@ public final class Worker implements AutoCloseable {
         Map<String, List<String>> parameters = new LinkedHashMap<>(Map.of("from", List.of(answer.get("from").getAsString()), "slots", List.of(answer.get("slots").getAsString())));
         if (answer.get("snapshot").getAsBoolean()) {
           parameters.put("snapshot", List.of("true"));
+        }
+        if (answer.has("new") && answer.get("new").getAsBoolean()) {
+          Feed.warnOfNewName(group, answer.get("from").getAsLong());
         }
         List<Integer> slots = answer.getAsJsonArray("owns").asList().stream().map(slot -> slot.getAsInt()).toList();
         return new Standing(answer.get("epoch").getAsLong(), slots, parameters, answer.get("yield").getAsBoolean(), sentAtMs + LEASE_MS);

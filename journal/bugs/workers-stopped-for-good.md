@@ -1,0 +1,15 @@
+# Workers stopped for good, though their groups were sound
+
+**Found by** outside tests of the groups and of other systems' bug reports.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A worker that came back ended with `resume_too_old` | It passed on the refusal of its former epoch's feed | A refusal waits for the lease as an event does, and a new epoch drops it |
+| A Go worker with short deadlines never read | Each deadline cancelled the opening of its feed | A goroutine opens it |
+| A Go worker kept losing its slots to a node that was cut off from control | That node answers after four seconds, when the group has dropped the worker | A report goes to the next node after half a lease |
+| A Python worker read nothing while look-ups took seconds | Each report looked the name up, within its lease | Reports keep the addresses until one fails |
+| A forked Python worker hung | Its reporting thread was in the parent | It raises an error |
+
+Nothing had been logged in any of these. Python's and Java's workers now warn when they lose their slots unasked, and all workers warn of a new name.
+
+**Tests.** `TestEveryClientsWorkerRejoinsAfterItsGroupHasReadOnBeyondTheHorizon`, whose Go worker also polls, and `python/tests/test_worker.py`.
