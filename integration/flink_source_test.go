@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
@@ -64,6 +66,62 @@ func (l *lab) writesOf(t *testing.T, prefix string, snapshot bool, from, until c
 	return lines
 }
 
+// awaitFlinksNames returns those under which jobs with that consumer hold history.
+func (l *lab) awaitFlinksNames(t *testing.T, consumer string, count int) (names []string) {
+	eventually(t, "the jobs have their names", func() error {
+		all, err := l.feed.Consumers(t.Context())
+		names = nil
+		for _, c := range all {
+			if strings.HasPrefix(c.Name, consumer+".flink.") {
+				names = append(names, c.Name)
+			}
+		}
+		if err == nil && len(names) != count {
+			err = fmt.Errorf("they have %q", names)
+		}
+		return err
+	})
+	return names
+}
+
+func TestFlinksSourceIsRightAtItsEdges(t *testing.T) {
+	t.Parallel()
+	l := startLab(t)
+	must(t, l.commit(t.Context(), map[string]string{"rows/1": "a"}))
+	from, busy, quiet := l.now(t), map[string]string{}, "backlog/quiet"
+	for xxhash.Sum64String(quiet)%2 == 0 {
+		quiet += "+"
+	}
+	for i := 0; len(busy) < 3000; i++ {
+		if key := fmt.Sprint("backlog/busy", i); xxhash.Sum64String(key)%2 == 0 {
+			busy[key] = "due"
+		}
+	}
+	must(t, l.commit(t.Context(), busy))
+	time.Sleep(5 * time.Millisecond) // Event times are milliseconds.
+	must(t, l.commit(t.Context(), map[string]string{quiet: "due"}))
+
+	cmd := flinkWithSource("Edges", strings.Join(l.CaptureAddrs(), ","), t.TempDir(), from.String(), l.now(t).String())
+	goOn, err := cmd.StdinPipe()
+	must(t, err)
+	flink := start(t, cmd)
+	for run, names := range []int{1, 1, 2} {
+		flink.awaitPrinted(t, "snapshot", run+1)
+		l.awaitFlinksNames(t, "twice", names)
+		_, err := fmt.Fprintln(goOn)
+		must(t, err)
+	}
+	flink.awaitPrinted(t, "same", 1)
+	sameLines(t, flink.printed("watermark"), "0 of 3001 are late")
+	if at := flink.printed("snapshot"); at[0] != at[1] {
+		t.Errorf("a job that restarts without a checkpoint takes its snapshots at %q, and misses the deletes in between", at[:2])
+	}
+	if later := flink.printed("later")[0]; !strings.Contains(later, "lacks their partitions") {
+		t.Errorf("with a later until, a job that lacks a partition has ended with %q", later)
+	}
+	sameLines(t, flink.printed("same"), "ended")
+}
+
 func TestFlinksSourceIsExactThroughFailuresSavepointsAndChangesOfParallelism(t *testing.T) {
 	t.Parallel()
 	l := startLab(t)
@@ -109,11 +167,12 @@ func TestFlinksSourceIsExactThroughFailuresSavepointsAndChangesOfParallelism(t *
 	awaitWatermark()
 	load.stop()
 	awaitWatermark()
-	l.waitForAck(t, "keep.flink", l.now(t), flink)
+	name := l.awaitFlinksNames(t, "keep", 1)[0]
+	l.waitForAck(t, name, l.now(t), flink)
 	order("save")
 
 	// The hold is all that the savepoint needs.
-	hold, err := l.feed.Consumer(t.Context(), "keep.flink")
+	hold, err := l.feed.Consumer(t.Context(), name)
 	must(t, err)
 	until := commit(map[string]string{"kept/row00000001": "", "kept/after": "the savepoint"})
 	want := l.writesOf(t, "kept/", true, from, until)
@@ -158,7 +217,8 @@ func TestFlinksSourceRunsThePagesSQL(t *testing.T) {
 		return l.now(t)
 	}
 	invoice := func(carrier, amount string) string { return `{"carrier":"` + carrier + `","amount":` + amount + `}` }
-	from := commit(map[string]string{"invoice/1": invoice("acme", "1450.00"), "invoice/2": invoice("bolt", "980.10"), "invoice/3": invoice("acme", "5"), "broken/1": "{"})
+	from := commit(map[string]string{"invoice/1": invoice("acme", "1450.00"), "invoice/2": invoice("bolt", "980.10"), "invoice/3": invoice("acme", "5"), "broken/1": "{",
+		"rounded/1": invoice("acme", "0.125"), "large/1": invoice("acme", "12345678901.5"), "renamed/1": `{"carrier":"acme","sum":1}`, "[in] 1": invoice("odd", "1"), "[in]2": "{", "in": "{"})
 	until := commit(map[string]string{"invoice/1": invoice("acme", "1500.01"), "invoice/2": "", "invoice/4": invoice("cargo", "1234567890.12"), "invoice/absent": ""})
 
 	page, err := os.ReadFile(outside.Root("docs", "flink.md"))
@@ -170,7 +230,8 @@ func TestFlinksSourceRunsThePagesSQL(t *testing.T) {
 	}
 	totals, hours := sql[0], sql[1]
 	bounded := strings.Replace(totals[0], "'format'", fmt.Sprintf("'from' = '%s', 'until' = '%s', 'format'", from, until), 1)
-	statements := []string{bounded, totals[1]}
+	odd := strings.NewReplacer("invoices", "odd", "invoice/", "[in] ")
+	statements := []string{bounded, totals[1], odd.Replace(bounded), odd.Replace(totals[1])}
 	edited := func(table, old, with string) []string {
 		name := fmt.Sprint("t", len(statements))
 		return []string{regexp.MustCompile(`TABLE \w+`).ReplaceAllString(strings.Replace(table, old, with, 1), "TABLE "+name), "REFUSED SELECT * FROM " + name}
@@ -180,7 +241,16 @@ func TestFlinksSourceRunsThePagesSQL(t *testing.T) {
 		{bounded, " PRIMARY KEY NOT ENFORCED", "", "or add `op STRING METADATA`"},
 		{bounded, " PRIMARY KEY NOT ENFORCED,\n  carrier STRING", ", carrier STRING PRIMARY KEY NOT ENFORCED", "the column `key` alone"},
 		{strings.Replace(bounded, "totals", "broken", 1), "invoice/", "broken/", "the value of the key broken/1"},
-		{bounded, "'json'", "'debezium-json'", "not one of changes"},
+		{bounded, "invoice/", "rounded/", "0.125 does not fit"},
+		{bounded, "invoice/", "large/", "12345678901.5 does not fit"},
+		{bounded, "invoice/", "renamed/", "the value of the key renamed/1"},
+		{bounded, "invoice/", "invoice/; load/", "only a semicolon"},
+		{hours[0], "TIMESTAMP_LTZ(3)", "TIMESTAMP(3)", "as TIMESTAMP_LTZ(3)"},
+		{hours[0], "TIMESTAMP_LTZ(3)", "TIMESTAMP_LTZ(0)", "as TIMESTAMP_LTZ(3)"},
+		{hours[0], "SOURCE_WATERMARK()", "commit_time - INTERVAL '5' SECOND", "as SOURCE_WATERMARK()"},
+		{totals[0], "DECIMAL(12,2)", "DECIMAL(12,2), commit_time TIMESTAMP_LTZ(3) METADATA, WATERMARK FOR commit_time AS SOURCE_WATERMARK()", "needs 'from'"},
+		{strings.Replace(bounded, "'format'", "'partitions' = '2', 'format'", 1), "DECIMAL(12,2)", "DECIMAL(12,2), due TIMESTAMP(3), WATERMARK FOR due AS due", "a subtask for each partition"},
+		{bounded, "'json',\n  'json.fail-on-missing-field' = 'true'", "'debezium-json'", "not one of changes"},
 		{bounded, until.String(), time.DateOnly, "neither a timestamp"},
 		{hours[0], "'from' = '" + from.String() + "',", "", "needs a time to begin from"},
 		{hours[0], "commit_time TIMESTAMP_LTZ(3) METADATA VIRTUAL", "commit_time TIMESTAMP_LTZ(3)", "suits only the metadata column"},
@@ -193,12 +263,13 @@ func TestFlinksSourceRunsThePagesSQL(t *testing.T) {
 	// The last query has no end, and nothing more is written, so only the source's watermark can close its window.
 	flink, last := start(t, flinkWithSource(append([]string{"Flink"}, statements...)...)), fmt.Sprint(len(statements)-1)
 	flink.awaitPrinted(t, last, 1)
-	if got := flink.printed(last); len(got) != 1 || !strings.HasSuffix(got[0], ", 1234566960.03]") {
+	if got := flink.printed(last); len(got) != 1 || !strings.HasSuffix(got[0], ", 1234566960.0300000000]") {
 		t.Errorf("the window has %q", got)
 	}
 	rows := afterChanges(flink.printed("1"))
 	slices.Sort(rows)
 	sameLines(t, rows, "[acme, 1505.01]", "[cargo, 1234567890.12]")
+	sameLines(t, afterChanges(flink.printed("3")), "[odd, 1.00]")
 	for i, refusal := range refusals {
 		if got := strings.Join(flink.printed(fmt.Sprint(i)), "\n"); !strings.Contains(got, refusal) {
 			t.Errorf("%s\nwas not refused with %q, but gave:\n%s", statements[i-1], refusal, got)

@@ -17,7 +17,7 @@ A Flink job could read the feed only through the Kafka sink, and there the check
 
 **A split is a partition, and their number is fixed.** A consumer group would have rebalanced by itself, but its place is in the cluster and not in Flink's state, so it could not be exact. Dividing partition I/N when the parallelism rises is possible, since a position may be resumed with fewer keys. But restored splits go straight to the readers. They pass through the enumerator only from Flink 2.2 on, and a reader that fails before the next checkpoint then reports its undivided split again. We did not build that. Subtasks beyond the partitions are idle.
 
-**There is no start at "now" without a snapshot.** A job that restarts before its first checkpoint would choose a later now, and skip what lay between. With a snapshot that is harmless, and without one the user must give a time.
+**There is no start at "now" without a snapshot.** A job that restarts before its first checkpoint would choose a later now, and skip what lay between. With a snapshot we took that for harmless, which [it was not](bugs/flinks-queries-dropped-changes.md). Without one the user must give a time.
 
 **The enumerator holds history under one name,** at the lowest place that a completed checkpoint has. A name for each partition would have been simpler, but users have complained of deleting sixteen names. The name ends in `.flink`, because an acknowledgement under a reader's own name would make that reader skip changes.
 

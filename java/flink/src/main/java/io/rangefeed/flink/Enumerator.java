@@ -21,24 +21,38 @@ import org.slf4j.LoggerFactory;
  * When the parallelism changes, Flink itself deals the readers' partitions out again.
  */
 final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
-  /** The count of partitions is 0 until the job has begun. The waiting ones are those that no reader has. */
-  record State(int count, List<Partition> waiting) {
+  /**
+   * @param count of the partitions. It is 0 until the job has begun
+   * @param waiting those that no reader has
+   * @param id ends the name of the job's hold
+   * @param endedAt the until at which some subtask has finished, or null. Flink keeps no state of such a subtask
+   */
+  record State(int count, List<Partition> waiting, String id, Long endedAt) {
     void write(DataOutput out) throws IOException {
       out.writeInt(count);
       out.writeInt(waiting.size());
       for (Partition partition : waiting) {
         partition.write(out);
       }
+      out.writeUTF(id);
+      out.writeBoolean(endedAt != null);
+      if (endedAt != null) {
+        out.writeLong(endedAt);
+      }
     }
 
-    static State read(DataInput in) throws IOException {
-      State state = new State(in.readInt(), new ArrayList<>());
+    static State read(DataInput in, int version) throws IOException {
+      int count = in.readInt();
+      List<Partition> waiting = new ArrayList<>();
       for (int left = in.readInt(); left > 0; left--) {
-        state.waiting.add(Partition.read(in));
+        waiting.add(Partition.read(in));
       }
-      return state;
+      return version == 1 ? new State(count, waiting, "", null) : new State(count, waiting, in.readUTF(), in.readBoolean() ? in.readLong() : null);
     }
   }
+
+  /** A reader's word that its partitions have reached the until. It finishes only once the enumerator has noted that, and sent the word back. */
+  record Ended() implements SourceEvent {}
 
   /** A reader's word that a completed checkpoint of Flink's has these partitions up to these timestamps. */
   record Stored(Map<Integer, Long> byIndex) implements SourceEvent {}
@@ -51,7 +65,11 @@ final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
   private final SplitEnumeratorContext<Partition> context;
   private final List<Partition> waiting;
   private final Map<Integer, Long> stored = new HashMap<>();
+  private final String id;
   private int count;
+  private Long endedAt;
+  /** Where this enumerator has had the job begin, until the first checkpoint. A query that takes none leaves no name behind. */
+  private Position unheld;
   /** The lowest stored timestamp, once every partition has one. */
   private volatile long needed;
   /** Only the thread that calls the cluster uses it. */
@@ -61,25 +79,34 @@ final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
     this.settings = settings;
     this.context = context;
     count = state.count;
+    id = state.id;
+    endedAt = state.endedAt;
     waiting = new ArrayList<>(state.waiting);
   }
 
   @Override
   public void start() {
+    if (endedAt != null && !endedAt.equals(settings.until())) {
+      throw new FlinkRuntimeException("the job's state is from after some subtasks had finished at the until " + endedAt + ", and lacks their partitions:"
+          + " give that until, or go on from an earlier savepoint, or start a job without state from there");
+    }
     if (count == 0) {
       context.callAsync(settings::begin, this::begin);
     }
-    context.callAsync(this::hold, (none, failure) -> {
-      if (failure != null) {
-        LOG.warn("cannot move the hold of the consumer {}, so the cluster keeps more history than the job needs, or less", settings.consumer(), failure);
-      }
-    }, HOLD_EVERY_MS, HOLD_EVERY_MS);
+    context.callAsync(this::hold, this::noteHold, HOLD_EVERY_MS, HOLD_EVERY_MS);
+  }
+
+  private void noteHold(Void none, Throwable failure) {
+    if (failure != null) {
+      LOG.warn("cannot move the hold of the consumer {}, so the cluster keeps more history than the job needs, or less", settings.holder(id), failure);
+    }
   }
 
   private void begin(Position place, Throwable failure) {
     if (failure != null) {
       throw new FlinkRuntimeException("cannot begin to read from " + settings.addresses() + ": " + failure.getMessage(), failure);
     }
+    unheld = place;
     count = settings.partitions() != 0 ? settings.partitions() : Math.min(context.currentParallelism(), RangefeedSource.MAX_PARTITIONS);
     for (int index = 0; index < count; index++) {
       waiting.add(new Partition(settings.prefixes(), index, count, place));
@@ -112,6 +139,11 @@ final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
 
   @Override
   public void handleSourceEvent(int reader, SourceEvent event) {
+    if (event instanceof Ended) {
+      endedAt = settings.until();
+      context.sendEventToSourceReader(reader, event);
+      return;
+    }
     stored.putAll(((Stored) event).byIndex);
     if (stored.size() == count) {
       needed = stored.values().stream().min(Long::compare).orElseThrow();
@@ -121,7 +153,10 @@ final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
   private Void hold() throws Exception {
     long ts = needed;
     if (ts > held) {
-      settings.hold(ts);
+      if (held == 0 && settings.consumer() != null) {
+        LOG.info("the job's history is held under the name {}", settings.holder(id));
+      }
+      settings.hold(id, ts, held == 0);
       held = ts;
     }
     return null;
@@ -129,7 +164,12 @@ final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
 
   @Override
   public State snapshotState(long checkpoint) {
-    return new State(count, List.copyOf(waiting));
+    if (unheld != null) {
+      needed = unheld.ts();
+      unheld = null;
+      context.callAsync(this::hold, this::noteHold);
+    }
+    return new State(count, List.copyOf(waiting), id, endedAt);
   }
 
   @Override

@@ -2,10 +2,12 @@ package io.rangefeed.flink;
 
 import io.rangefeed.Feed;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.Source;
@@ -32,6 +34,8 @@ public final class RangefeedSource<T> implements Source<T, Partition, Enumerator
     private int partitions;
     private boolean snapshot = true, before;
     private Long from, until;
+    /** The table has a watermark of its own, which Flink computes over all that a subtask emits. */
+    boolean ownWatermark;
 
     private Builder(String addresses) {
       Feed.at(addresses); // It refuses what is no list of addresses.
@@ -50,7 +54,7 @@ public final class RangefeedSource<T> implements Source<T, Partition, Enumerator
       return this;
     }
 
-    /** Has the cluster keep the history that the job's last checkpoint needs, under the consumer's name {@code NAME.flink}. */
+    /** Has the cluster keep the history that the job's last checkpoint needs, under the consumer's name {@code NAME.flink.ID}, whose ID is the job's own. */
     public Builder consumer(String name) {
       consumer = name;
       return this;
@@ -65,7 +69,7 @@ public final class RangefeedSource<T> implements Source<T, Partition, Enumerator
       return this;
     }
 
-    /** Has a job without state begin at this time, and not at the present. */
+    /** Has a job without state begin at this time, and not at that at which the source is built. */
     public Builder from(Instant time) {
       return from(Timestamps.before(time));
     }
@@ -111,12 +115,15 @@ public final class RangefeedSource<T> implements Source<T, Partition, Enumerator
 
     Settings settings() {
       if (!snapshot && from == null) {
-        throw new IllegalArgumentException("a source without a snapshot needs a time to begin from, or a restart before the job's first checkpoint would skip changes");
+        throw new IllegalArgumentException("a source without a snapshot needs a time to begin from, or the job would skip changes whenever it is started without its state");
       }
       if (from != null && until != null && until < from) {
         throw new IllegalArgumentException("until is before from");
       }
-      return new Settings(addresses, certs, List.copyOf(prefixes), consumer, partitions, snapshot, from, until, before, acceptLoss);
+      // These are chosen here, so that a job which restarts before its first checkpoint begins as it did before.
+      long begin = from != null ? from : Timestamps.before(Instant.now());
+      String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+      return new Settings(addresses, certs, List.copyOf(prefixes), consumer, id, partitions, snapshot, begin, from == null, until, before, acceptLoss, ownWatermark);
     }
   }
 
@@ -153,7 +160,7 @@ public final class RangefeedSource<T> implements Source<T, Partition, Enumerator
 
   @Override
   public SplitEnumerator<Partition, Enumerator.State> createEnumerator(SplitEnumeratorContext<Partition> context) {
-    return restoreEnumerator(context, new Enumerator.State(0, List.of()));
+    return restoreEnumerator(context, new Enumerator.State(0, List.of(), settings.id(), null));
   }
 
   @Override
@@ -163,12 +170,12 @@ public final class RangefeedSource<T> implements Source<T, Partition, Enumerator
 
   @Override
   public SimpleVersionedSerializer<Partition> getSplitSerializer() {
-    return new StateFormat<>(Partition::write, Partition::read);
+    return new StateFormat<>(1, Partition::write, (in, version) -> Partition.read(in));
   }
 
   @Override
   public SimpleVersionedSerializer<Enumerator.State> getEnumeratorCheckpointSerializer() {
-    return new StateFormat<>(Enumerator.State::write, Enumerator.State::read);
+    return new StateFormat<>(2, Enumerator.State::write, Enumerator.State::read);
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.connector.source.ReaderOutput;
+import org.apache.flink.api.connector.source.SourceEvent;
+import org.apache.flink.api.connector.source.SourceOutput;
 import org.apache.flink.api.connector.source.SourceReader;
 import org.apache.flink.api.connector.source.SourceReaderContext;
 import org.apache.flink.core.io.InputStatus;
@@ -35,11 +37,14 @@ final class Reader<T> implements SourceReader<T, Partition> {
   private final Map<Integer, Partition> partitions = new HashMap<>();
 
   private final Map<Integer, Long> watermarks = new HashMap<>();
+  /** Each partition has its own, so that a watermark strategy of the job's waits for the slowest. */
+  private final Map<Integer, SourceOutput<T>> outputs = new HashMap<>();
+
   /** By the id of a checkpoint of Flink's that has yet to complete. */
   private final NavigableMap<Long, Enumerator.Stored> storing = new TreeMap<>();
 
   private int unfinished;
-  private boolean hasAll;
+  private boolean hasAll, hasAskedToEnd, mayEnd;
   private long watermark = Long.MIN_VALUE;
 
   /** It is fair, so that a busy partition cannot starve another. */
@@ -92,37 +97,56 @@ final class Reader<T> implements SourceReader<T, Partition> {
   }
 
   @Override
+  public void handleSourceEvents(SourceEvent ended) {
+    mayEnd = true;
+    available.complete(null);
+  }
+
+  @Override
   public InputStatus pollNext(ReaderOutput<T> output) throws IOException {
     if (available.isDone()) {
       available = new CompletableFuture<>(); // Before the queue is looked at, so that no wake-up is lost.
     }
-    if (hasAll && failure != null) { // Any sooner, Flink would report the loss of the enumerator's message in place of this cause.
+    if (!hasAll) { // Any sooner, a watermark could pass a partition, and Flink would report a failure as the loss of the enumerator's message.
+      return InputStatus.NOTHING_AVAILABLE;
+    }
+    if (failure != null) {
       throw failure;
+    }
+    if (outputs.size() < partitions.size()) {
+      if (settings.ownWatermark() && partitions.size() > 1) {
+        throw new IOException("a table with a watermark of its own needs a subtask for each partition, or one that is ahead makes the others' rows late:"
+            + " give it at least as much parallelism as it has partitions, or declare SOURCE_WATERMARK() on commit_time");
+      }
+      partitions.forEach((index, partition) -> outputs.put(index, output.createOutputForSplit(partition.splitId())));
     }
     Fetcher.Batch batch = queue.poll();
     if (batch != null) {
       emit(batch, output);
       return InputStatus.MORE_AVAILABLE;
     }
-    if (hasAll && unfinished == 0) {
-      if (settings.until() != null) {
-        return InputStatus.END_OF_INPUT;
-      }
+    if (unfinished == 0 && settings.until() == null) {
       output.markIdle(); // There are more subtasks than partitions, and this one must not hold the others' watermark back.
+    } else if (unfinished == 0 && (mayEnd || partitions.isEmpty())) {
+      return InputStatus.END_OF_INPUT;
+    } else if (unfinished == 0 && !hasAskedToEnd) {
+      hasAskedToEnd = true;
+      context.sendSourceEventToCoordinator(new Enumerator.Ended());
     }
     return InputStatus.NOTHING_AVAILABLE;
   }
 
   private void emit(Fetcher.Batch batch, ReaderOutput<T> output) throws IOException {
+    SourceOutput<T> own = outputs.get(batch.after().index());
     for (Write write : batch.writes()) {
-      output.collect(decoder.decode(write), write.millis());
+      own.collect(decoder.decode(write), write.millis());
     }
     recordsIn.inc(batch.writes().size());
     partitions.put(batch.after().index(), batch.after());
     watermarks.put(batch.after().index(), batch.watermark());
     unfinished -= batch.last() ? 1 : 0;
     long lowest = Collections.min(watermarks.values());
-    if (hasAll && lowest > watermark) {
+    if (lowest > watermark) {
       watermark = lowest;
       output.emitWatermark(new Watermark(lowest));
     }

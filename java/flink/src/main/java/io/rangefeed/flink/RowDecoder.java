@@ -1,15 +1,18 @@
 package io.rangefeed.flink;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.api.common.functions.util.ListCollector;
 import org.apache.flink.api.common.serialization.DeserializationSchema;
 import org.apache.flink.api.connector.source.SourceReaderContext;
 import org.apache.flink.metrics.MetricGroup;
+import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.StringData;
+import org.apache.flink.table.types.logical.DecimalType;
 import org.apache.flink.table.types.logical.LogicalTypeFamily;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
@@ -28,7 +31,7 @@ final class RowDecoder implements Decoder<RowData> {
   /** For each physical column, where the format's row has it. That of the key is null. */
   private final RowData.FieldGetter[] fields;
 
-  RowDecoder(RowType columns, DeserializationSchema<RowData> format, List<Metadata> metadata, boolean upserts) {
+  RowDecoder(RowType columns, DeserializationSchema<RowData> format, List<Metadata> metadata, boolean upserts, boolean decimalsAsText) {
     this.format = format;
     this.metadata = metadata;
     this.upserts = upserts;
@@ -36,8 +39,26 @@ final class RowDecoder implements Decoder<RowData> {
     textKey = keyColumn >= 0 && columns.getTypeAt(keyColumn).is(LogicalTypeFamily.CHARACTER_STRING);
     fields = new RowData.FieldGetter[columns.getFieldCount()];
     for (int column = 0, field = 0; column < fields.length; column++) {
-      fields[column] = column == keyColumn ? null : RowData.createFieldGetter(columns.getTypeAt(column), field++);
+      if (decimalsAsText && columns.getTypeAt(column) instanceof DecimalType type) {
+        fields[column] = exactDecimal(type, field++);
+      } else if (column != keyColumn) {
+        fields[column] = RowData.createFieldGetter(columns.getTypeAt(column), field++);
+      }
     }
+  }
+
+  /** Reads a decimal from its text, and throws unless the column holds it exactly. */
+  private static RowData.FieldGetter exactDecimal(DecimalType type, int field) {
+    return row -> {
+      if (row.isNullAt(field)) {
+        return null;
+      }
+      BigDecimal number = new BigDecimal(row.getString(field).toString().strip()).stripTrailingZeros();
+      if (number.scale() > type.getScale() || number.signum() != 0 && (long) number.precision() - number.scale() > type.getPrecision() - type.getScale()) {
+        throw new ArithmeticException(row.getString(field) + " does not fit " + type + " exactly");
+      }
+      return DecimalData.fromBigDecimal(number, type.getPrecision(), type.getScale());
+    };
   }
 
   @Override
@@ -64,7 +85,11 @@ final class RowDecoder implements Decoder<RowData> {
       if (column == keyColumn) {
         row.setField(column, textKey ? StringData.fromBytes(write.key()) : write.key());
       } else if (value != null) {
-        row.setField(column, fields[column].getFieldOrNull(value));
+        try {
+          row.setField(column, fields[column].getFieldOrNull(value));
+        } catch (ArithmeticException | NumberFormatException cause) {
+          throw new IOException(misfit(write), cause);
+        }
       }
     }
     for (int i = 0; i < metadata.size(); i++) {

@@ -8,30 +8,39 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
-/** What a job reads, and from which cluster. The fields are those of {@link RangefeedSource.Builder}, and null or zero where it was not told. */
+/**
+ * What a job reads, and from which cluster. The fields are those of {@link RangefeedSource.Builder}, and null or zero where it was not told.
+ *
+ * @param id ends the name of the job's hold, unless its state has another
+ * @param byClock says that from was read off the clock of the machine that built the job
+ */
 record Settings(
-    String addresses, String certs, List<String> prefixes, String consumer, int partitions,
-    boolean snapshot, Long from, Long until, boolean before, List<String> acceptLoss) implements Serializable {
+    String addresses, String certs, List<String> prefixes, String consumer, String id, int partitions,
+    boolean snapshot, long from, boolean byClock, Long until, boolean before, List<String> acceptLoss, boolean ownWatermark) implements Serializable {
   /** A job that has never reached its cluster probably has the wrong address, so it fails. Later on it waits. */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(30);
 
-  /** Chooses the place at which all partitions begin, and holds the history from there. */
+  /** Returns the place at which all partitions begin. */
   Position begin() throws FeedException, InterruptedException {
-    Feed.Builder builder = keys().giveUpAfter(FIRST_PATIENCE);
-    if (from != null) {
-      builder.from(from);
+    if (byClock) {
+      awaitCluster();
     }
-    if (snapshot) {
-      builder.snapshot();
+    Feed.Builder builder = keys().giveUpAfter(FIRST_PATIENCE).from(from);
+    try (Feed feed = (snapshot ? builder.snapshot() : builder).open()) {
+      return feed.place();
     }
-    Position place;
-    try (Feed feed = builder.open()) {
-      place = feed.place();
+  }
+
+  /** The cluster refuses a start that is ahead of its own time. */
+  private void awaitCluster() throws FeedException, InterruptedException {
+    long aheadMs;
+    try (Feed present = keys().giveUpAfter(FIRST_PATIENCE).open()) {
+      aheadMs = Timestamps.millis(from) - Timestamps.millis(present.place().ts());
     }
-    if (consumer != null) { // A feed tells the cluster which keys the name is for, so that it holds no others.
-      keys().giveUpAfter(FIRST_PATIENCE).consumer(holder()).from(place.ts()).open().close();
+    if (aheadMs > FIRST_PATIENCE.toMillis()) {
+      throw new IllegalStateException("the clock of the machine that built the job is " + aheadMs / 1000 + " s ahead of the cluster: correct it, or give the source a from");
     }
-    return place;
+    Thread.sleep(Math.max(0, aheadMs + 1));
   }
 
   /** The state is checked here, and not by the enumerator, since restored readers do not wait for that. */
@@ -47,15 +56,19 @@ record Settings(
     return (before ? builder.before() : builder).open();
   }
 
-  void hold(long ts) throws FeedException, InterruptedException {
+  /** The first call of a run opens a feed, which tells the cluster which keys the name is for, so that it holds no others. */
+  void hold(String id, long ts, boolean first) throws FeedException, InterruptedException {
+    if (consumer != null && first) {
+      keys().consumer(holder(id)).from(ts).open().close();
+    }
     if (consumer != null) {
-      cluster().consumer(holder()).ack(ts);
+      cluster().consumer(holder(id)).ack(ts);
     }
   }
 
-  /** The suffix keeps a job from moving the checkpoint of a reader or a sink that has the same name. */
-  private String holder() {
-    return consumer + ".flink";
+  /** The suffix keeps a job from moving the checkpoint of a reader, a sink or another job that has the same name. A state of format 1 has no id. */
+  String holder(String id) {
+    return consumer + ".flink" + (id.isEmpty() ? "" : "." + id);
   }
 
   private Feed.Builder keys() {

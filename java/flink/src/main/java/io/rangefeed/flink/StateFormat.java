@@ -7,16 +7,16 @@ import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.core.memory.DataInputDeserializer;
 import org.apache.flink.core.memory.DataOutputSerializer;
 import org.apache.flink.util.function.BiConsumerWithException;
-import org.apache.flink.util.function.FunctionWithException;
+import org.apache.flink.util.function.BiFunctionWithException;
 
 /** Stores a part of the source's state in Flink's checkpoints and savepoints, which later releases must go on reading. */
-record StateFormat<T>(BiConsumerWithException<T, DataOutput, IOException> writer, FunctionWithException<DataInput, T, IOException> reader)
+record StateFormat<T>(int version, BiConsumerWithException<T, DataOutput, IOException> writer, BiFunctionWithException<DataInput, Integer, T, IOException> reader)
     implements SimpleVersionedSerializer<T> {
-  private static final int VERSION = 1, USUAL_BYTES = 256;
+  private static final int USUAL_BYTES = 256;
 
   @Override
   public int getVersion() {
-    return VERSION;
+    return version;
   }
 
   @Override
@@ -27,10 +27,10 @@ record StateFormat<T>(BiConsumerWithException<T, DataOutput, IOException> writer
   }
 
   @Override
-  public T deserialize(int version, byte[] bytes) throws IOException {
-    if (version != VERSION) {
-      throw new IOException("this state has format " + version + ", which a later release of rangefeed-flink wrote: use that release");
+  public T deserialize(int written, byte[] bytes) throws IOException {
+    if (written > version) {
+      throw new IOException("this state has format " + written + ", which a later release of rangefeed-flink wrote: use that release");
     }
-    return reader.apply(new DataInputDeserializer(bytes));
+    return reader.apply(new DataInputDeserializer(bytes), written);
   }
 }
