@@ -21,6 +21,9 @@ type cell struct {
 var (
 	errQuotes   = errors.New("extraneous or missing quote")
 	errLongCell = fmt.Errorf("a cell is too long, since a value may have %d bytes: check its quotes", change.MaxValueBytes)
+
+	errMixedEndings = errors.New("some lines end in CRLF and others in LF, so a carriage return may be part of the last cell: " +
+		"if it is, export the file with quotes around its cells, and give --quotes csv; otherwise give all lines the same ending")
 )
 
 func withoutEnding(line []byte) []byte {
@@ -35,8 +38,8 @@ type cellReader struct {
 	rest []byte
 	// text and written are those of the current cell.
 	text, written []byte
-	// crlf says that the first line ends so. A line break in a cell has then become CRLF with all the others.
-	crlf bool
+	// crlf and lf say how the records so far have ended.
+	crlf, lf bool
 }
 
 // readRecord returns the cells of the record that begins with a line, and reads any further lines of it.
@@ -57,9 +60,18 @@ func (r *cellReader) readRecord(line []byte, cells []cell) ([]cell, error) {
 			c.text = string(r.text)
 		}
 		if cells = append(cells, c); !bytes.HasPrefix(r.rest, r.delimiter) {
-			return cells, nil
+			return cells, r.checkEnding()
 		}
 	}
+}
+
+// checkEnding follows a record. Without quotes, nothing tells a cell that ends in CR from a line that ends in CRLF, unless all lines end alike.
+func (r *cellReader) checkEnding() error {
+	r.crlf, r.lf = r.crlf || bytes.HasPrefix(r.rest, []byte{'\r'}), r.lf || bytes.HasPrefix(r.rest, []byte{'\n'})
+	if r.crlf && r.lf && !r.quotesEnclose {
+		return errMixedEndings
+	}
+	return nil
 }
 
 func (r *cellReader) readCell(quoted bool) error {
@@ -84,8 +96,6 @@ func (r *cellReader) readCell(quoted bool) error {
 			if err := r.readEscape(); err != nil {
 				return err
 			}
-		case b == '\r' && r.crlf && bytes.HasPrefix(r.rest, []byte("\r\n")):
-			r.take(2, '\n')
 		default:
 			n := r.plainBytes()
 			r.take(n, r.rest[:n]...)
@@ -129,8 +139,8 @@ func (r *cellReader) readEscape() error {
 	switch {
 	case !r.escapes && next != '"' && next != '\\':
 		r.take(1, '\\')
-	case r.crlf && string(r.rest) == "\\\r\n":
-		r.take(3, '\n')
+	case !r.lf && string(r.rest) == "\\\r\n": // MySQL escapes only the first byte of what ends its lines.
+		r.take(3, '\r', '\n')
 	case known:
 		r.take(2, meaning)
 	default:

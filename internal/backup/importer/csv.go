@@ -1,9 +1,9 @@
 package importer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,13 +14,14 @@ func (f *File) readCSV(emit emitter) error {
 		return err
 	}
 	line, header := in.nextRecord(), f.options.Columns
-	records := cellReader{dialect: f.dialect, in: in, crlf: bytes.HasSuffix(line, []byte("\r\n"))}
+	records := cellReader{dialect: f.dialect, in: in}
 	if header != nil {
 		if err := checkHeader(header, f.options.Key); err != nil {
 			return fmt.Errorf("--columns: %w", err)
 		}
 	}
 	var cells []cell
+	lastLine, lastKey := 0, "" // Of the latest row.
 	for ; line != nil; line = in.nextRecord() {
 		var value []byte
 		first := in.number
@@ -33,13 +34,20 @@ func (f *File) readCSV(emit emitter) error {
 			for _, c := range cells {
 				header = append(header, c.text)
 			}
-			if err = checkHeader(header, f.options.Key); slices.ContainsFunc(cells, func(c cell) bool { return strings.Contains(c.written, "\r") && !c.quoted }) {
+			err = checkHeader(header, f.options.Key)
+			if f.options.Quotes == "" && f.options.Escapes == "" && slices.ContainsFunc(cells, func(c cell) bool { return !c.quoted && doubtQuote(c) != nil }) {
+				err = errors.New(quoteInDoubt)
+			} else if slices.ContainsFunc(cells, func(c cell) bool { return strings.Contains(c.written, "\r") && !c.quoted }) {
 				err = errCarriageReturns
 			}
 		case repeatsHeader(header, cells):
 			err = errors.New("it names the columns again, as when files have been joined: import each file by itself, or rename a column if this is a row")
+		case lastLine == 0 && isUnderline(cells):
+			err = errors.New("it has only dashes, as under the header of a tool's output: remove the line, or move it down if it is a row")
 		default:
-			value, err = f.dialect.object(header, cells)
+			if value, err = f.dialect.object(header, cells); err == nil {
+				lastLine, lastKey = first, cells[slices.Index(header, f.options.Key)].text
+			}
 		}
 		if err != nil {
 			return f.errorAt(first, err)
@@ -50,7 +58,17 @@ func (f *File) readCSV(emit emitter) error {
 			return err
 		}
 	}
+	if in.Err() == nil && footerKey.MatchString(lastKey) {
+		return f.errorAt(lastLine, errors.New("the last line looks like a total or a count of the rows: remove it, or move it up if it is a row"))
+	}
 	return in.Err()
+}
+
+// footerKey matches what spreadsheets, psql and sqlcmd put below the rows.
+var footerKey = regexp.MustCompile(`^(?i:\s*((grand )?totals?:?|\(\d+ rows?( affected)?\))\s*)$`)
+
+func isUnderline(cells []cell) bool {
+	return !slices.ContainsFunc(cells, func(c cell) bool { return c.written == "" || strings.Trim(c.written, "-") != "" })
 }
 
 func checkHeader(header []string, key string) error {
@@ -93,8 +111,6 @@ func (d dialect) object(header []string, cells []cell) (out []byte, err error) {
 	}
 	if len(cells) != len(header) {
 		return nil, fmt.Errorf("the header has %d cells, but this row has %d", len(header), len(cells))
-	} else if d.doubtsRows && d.readsAsRows(cells, len(header)) {
-		return nil, errMayBeRows
 	}
 	out = append(make([]byte, 0, 256), '{')
 	for i, name := range header {

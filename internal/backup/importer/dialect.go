@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -45,10 +44,8 @@ type dialect struct {
 	// Backslashes begin escapes everywhere, or only within quotes as in Spark's files.
 	escapes, quotedEscapes bool
 	nulls                  []string
-	// doubts has a check for each thing that neither the options nor the file have settled.
+	// doubts has a check for each thing that the options have not settled.
 	doubts []func(cell) error
-	// doubtsRows says that nothing has settled whether quotes may be text.
-	doubtsRows bool
 }
 
 // The ways forward from a cell that common writers of such files mean differently.
@@ -101,53 +98,25 @@ func onlyEscapes(text string) bool {
 	return true
 }
 
-var errMayBeRows = errors.New("a quoted cell runs over lines that could be rows of their own: give --quotes csv if the quotes enclose one cell, or --quotes text if they are part of the cells")
+// doubtLines finds the cells that two stray quotes could have made of several rows.
+var doubtLines = doubt("a quoted cell runs over several lines: give --quotes csv if the quotes enclose one cell, or --quotes text if they are part of the cells",
+	func(c cell) bool { return c.quoted && strings.Contains(c.written, "\n") })
 
-// doubtLines finds the cells that two stray quotes could have made of several rows. A spreadsheet that ends its rows with CRLF breaks the lines of a cell with LF alone.
-func doubtLines(crlf bool) func(cell) error {
-	return doubt(errMayBeRows.Error(), func(c cell) bool {
-		return c.quoted && (strings.Contains(c.written, "\r\n") || !crlf && strings.Contains(c.written, "\n"))
-	})
-}
-
-// readsAsRows reports whether a record has several lines, which would be whole rows if its quotes were text.
-func (d dialect) readsAsRows(cells []cell, columns int) bool {
-	if !slices.ContainsFunc(cells, func(c cell) bool { return c.quoted && strings.Contains(c.written, "\n") }) {
-		return false
-	}
-	var written []string
-	for _, c := range cells {
-		written = append(written, c.written)
-	}
-	for line := range strings.Lines(strings.Join(written, string(d.delimiter))) {
-		if strings.TrimSpace(line) != "" && 1+strings.Count(line, string(d.delimiter)) != columns {
-			return false
-		}
-	}
-	return true
-}
-
-// chooseDialect takes commas, semicolons and a quoted name in the header for the signs of CSV proper. Any other file
-// is as often one of PostgreSQL's or MySQL's, so it may have only cells that all writers mean alike.
-func (f *File) chooseDialect() (dialect, error) {
-	o, delimiter := f.options, cmp.Or(f.options.Delimiter, ',')
+// chooseDialect goes by the options alone. A file with neither commas nor semicolons is as often
+// one of PostgreSQL's or MySQL's as CSV proper, so it may have only cells that all writers mean alike.
+func chooseDialect(o Options) dialect {
+	delimiter := cmp.Or(o.Delimiter, ',')
 	d := dialect{delimiter: []byte(string(delimiter)), nulls: o.Nulls}
-	if o.Quotes == "" && o.Escapes == "" {
-		in, err := f.lines()
-		if err != nil {
-			return d, err
-		}
-		first := in.nextRecord()
-		switch isQuoted := func(name []byte) bool { return bytes.HasPrefix(name, []byte{'"'}) }; {
-		case o.Columns == nil && slices.ContainsFunc(bytes.Split(first, d.delimiter), isQuoted):
-		case delimiter == ',':
-			d.doubtsRows, d.doubts = true, append(d.doubts, doubtExport)
-		case delimiter == ';':
-			d.doubtsRows, d.doubts = true, append(d.doubts, doubtExport, doubtLines(bytes.HasSuffix(first, []byte("\r\n"))))
-		default:
-			if o.Quotes, d.doubts = QuotesAreText, append(d.doubts, doubtQuote, doubtBackslash); o.Nulls == nil {
-				d.doubts = append(d.doubts, doubtEmpty, doubtNullWord)
-			}
+	if o.Quotes == "" && o.Escapes != SparkEscapes {
+		d.doubts = append(d.doubts, doubtLines)
+	}
+	switch {
+	case o.Quotes != "" || o.Escapes != "":
+	case delimiter == ',' || delimiter == ';':
+		d.doubts = append(d.doubts, doubtExport)
+	default:
+		if o.Quotes, d.doubts = QuotesAreText, append(d.doubts, doubtQuote, doubtBackslash); o.Nulls == nil {
+			d.doubts = append(d.doubts, doubtEmpty, doubtNullWord)
 		}
 	}
 	d.escapes = o.Escapes == PostgresEscapes || o.Escapes == MySQLEscapes
@@ -170,5 +139,5 @@ func (f *File) chooseDialect() (dialect, error) {
 			d.doubts = append(d.doubts, doubtNullMark)
 		}
 	}
-	return d, nil
+	return d
 }

@@ -16,19 +16,20 @@ func TestExportsKeepTheirNullsAndTheirText(t *testing.T) {
 		o             Options
 		content, want string
 	}{
-		"PostgreSQL's and DuckDB's CSV":  {Options{}, "id,a,b,c,d\n1,,\"\",NULL,\"x\r\ny\"\n", `"a":null,"b":"","c":"NULL","d":"x\r\ny"`},
+		"PostgreSQL's and DuckDB's CSV":  {Options{Quotes: QuotesEnclose}, "id,a,b,c,d\n1,,\"\",NULL,\"x\r\ny\"\n", `"a":null,"b":"","c":"NULL","d":"x\r\ny"`},
 		"a spreadsheet's":                {Options{Delimiter: ';'}, "id;a;b;c\r\n1;;\"x;\"\"\";C:\\new\\dir\r\n", `"a":null,"b":"x;\"","c":"C:\\new\\dir"`},
-		"CRLF throughout":                {Options{}, "id,a\r\n1,\"x\r\ny\"\r\n", `"a":"x\ny"`},
+		"CRLF throughout":                {Options{Quotes: QuotesEnclose}, "id,a\r\n1,\"x\r\ny\nz\"\r\n", `"a":"x\r\ny\nz"`},
+		"MySQL's with CRLF":              {Options{Delimiter: '\t', Escapes: MySQLEscapes}, "id\ta\r\n1\tx\\\r\ny\r\n", `"a":"x\r\ny"`},
 		"PostgreSQL's text":              {postgres, "id\ta\tb\tc\td\n1\t\\N\t\t\\\\N\t5\" x\\ty\\r\\n\n", `"a":null,"b":"","c":"\\N","d":"5\" x\ty\r\n"`},
 		"MySQL's, without a header":      {Options{Delimiter: '\t', Escapes: MySQLEscapes, Columns: []string{"id", "a", "b"}}, "1\t\\N\tx\\\ty\\\n\\0\n", `"a":null,"b":"x\ty\n\u0000"`},
 		"MySQL's with quotes":            {Options{Quotes: QuotesEnclose, Escapes: MySQLEscapes}, "id,a,b,c\n1,\\N,\"\",\"5\\\", \\\\\"\n", `"a":null,"b":"","c":"5\", \\"`},
 		"the mysql client's":             {Options{Delimiter: '\t', Escapes: MySQLEscapes, Nulls: []string{"NULL"}}, "id\ta\tb\n1\tNULL\t\"x\\ny\"\n", `"a":null,"b":"\"x\ny\""`},
 		"Spark's":                        {Options{Escapes: SparkEscapes}, "id,a,b,c,d\n1,,\"\",\"x\\\"\\\\\",a\\\\b\n", `"a":null,"b":"","c":"x\"\\","d":"a\\\\b"`},
-		"R's":                            {Options{Delimiter: '\t', Nulls: []string{"NA"}}, "\"id\"\t\"a\"\t\"b\"\n1\tNA\t\"NA\"\n", `"a":null,"b":"NA"`},
+		"R's":                            {Options{Delimiter: '\t', Quotes: QuotesEnclose, Nulls: []string{"NA"}}, "\"id\"\t\"a\"\t\"b\"\n1\tNA\t\"NA\"\n", `"a":null,"b":"NA"`},
 		"quotes around everything":       {Options{Nulls: []string{`""`}}, "\"id\",\"a\"\n\"1\",\"\"\n", `"a":null`},
 		"a spreadsheet's with tabs":      {sheet, "id\ta\tb\tc\r\n1\t\tNULL\t\"5\"\" x\"\r\n", `"a":null,"b":"NULL","c":"5\" x"`},
 		"Excel's quotes among tabs":      {sheet, "id\ta\tb\tc\r\n1\t\"x, y\"\t\"5\"\"\"\t\"x\ty\nz\"\r\n", `"a":"x, y","b":"5\"","c":"x\ty\nz"`},
-		"Excel's lines among semicolons": {Options{Delimiter: ';'}, "id;a\r\n1;\"x;y\nz\"\r\n", `"a":"x;y\nz"`},
+		"Excel's lines among semicolons": {Options{Delimiter: ';', Quotes: QuotesEnclose}, "id;a\r\n1;\"x;y\nz\"\r\n", `"a":"x;y\nz"`},
 		"pandas's quotes among tabs":     {sheet, "id\ta\tb\n1\t\t\"5\"\" x\"\n", `"a":null,"b":"5\" x"`},
 		"Windows paths":                  {sheet, "id\ta\tb\tc\n1\tC:\\temp\\new\tD:\\\t\n", `"a":"C:\\temp\\new","b":"D:\\","c":null`},
 		"PostgreSQL's Windows paths":     {postgres, "id\ta\tb\r\n1\tC:\\\\new\t\\N\r\n", `"a":"C:\\new","b":null`},
@@ -64,6 +65,7 @@ func TestACellInDoubtIsRefusedUntilItsAdviceIsFollowed(t *testing.T) {
 		{'\t', `Q:\nwhy`, map[string]string{"--escapes postgres": `"Q:\nwhy"`, "--quotes text": `"Q:\\nwhy"`}},
 		{'\t', `"5"""`, map[string]string{"--quotes csv": `"5\""`, "--escapes postgres": `"\"5\"\"\""`}},
 		{',', "\"a\n2,b\"", map[string]string{"--quotes csv": `"a\n2,b"`}},
+		{',', "\"a\nb,c,d\"", map[string]string{"--quotes csv": `"a\nb,c,d"`}},
 		{';', "\"a\nb\"", map[string]string{"--quotes csv": `"a\nb"`}},
 		{',', `cr\r\nlf`, map[string]string{"--escapes postgres": `"cr\r\nlf"`, "--escapes none": `"cr\\r\\nlf"`}},
 		{';', `C:\new`, map[string]string{"--escapes postgres": `"C:\new"`, "--escapes none": `"C:\\new"`}},
@@ -101,6 +103,29 @@ func TestNoOtherCellSettlesWhatOneMeans(t *testing.T) {
 	}
 }
 
+func TestALineThatMayNotBeWhatItSeemsIsRefused(t *testing.T) {
+	t.Parallel()
+	mysql := Options{Delimiter: '\t', Escapes: MySQLEscapes}
+	for _, c := range []struct {
+		o                       Options
+		content, refusal, sound string
+	}{
+		{mysql, "id\tx\n1\ta\n2\ta\r\n", "line 3: some lines end in CRLF", "id\tx\r\n1\ta\r\n2\ta\r\n"},
+		{mysql, "id\tx\r\n1\ta\n", "line 2: some lines end in CRLF", "id\tx\r\n1\ta"},
+		{Options{Delimiter: '\t'}, "\"id\"\tx\n1\ta\n", "line 1: a cell begins with a quote", "id\tx\n1\ta\n"},
+		{Options{}, "\"id\",x\n1,\"a\n2,b\"\n", "line 2: a quoted cell runs over several lines", "\"id\",x\n1,a\n"},
+		{Options{Quotes: QuotesEnclose}, "id,n\n1,\"a\nb\"\n2\n", "line 4: the header has 2 cells", "id,n\n1,\"a\nb\"\n"},
+		{Options{}, "id,x\n--,-\n1,a\n", "line 2: it has only dashes", "id,x\n1,a\n--,-\n"},
+		{Options{}, "id\n1\n(1 row)\n", "line 3: the last line looks like", "id\n(1 row)\n1\n"},
+		{Options{}, "id,x\n1,5\nTotal,5\n\n", "line 3: the last line looks like", "id,x\nTotal,5\n1,5\n"},
+	} {
+		c.o.Format = CSV
+		if got, sound := outcome(t, c.content, c.o), outcome(t, c.sound, c.o); !strings.HasPrefix(got, c.refusal) || !strings.HasPrefix(sound, "p/") {
+			t.Errorf("%q gives %s, and %q gives %s", c.content, got, c.sound, sound)
+		}
+	}
+}
+
 // The standard library is the reference for CSV proper.
 func FuzzACellComesBackFromCSV(f *testing.F) {
 	for _, text := range []string{"a", " a,\"b\"\n", "\n\n\ufeffa", `\N`, "a\r\nb\r", "é"} {
@@ -112,7 +137,7 @@ func FuzzACellComesBackFromCSV(f *testing.F) {
 		}
 		var content strings.Builder
 		must(t, csv.NewWriter(&content).WriteAll([][]string{{"id", "x"}, {"1", text}}))
-		got := outcome(t, content.String(), Options{Format: CSV, Escapes: NoEscapes})
+		got := outcome(t, content.String(), Options{Format: CSV, Quotes: QuotesEnclose, Escapes: NoEscapes})
 		var row struct{ X string }
 		if err := json.Unmarshal([]byte(strings.TrimSuffix(strings.TrimPrefix(got, "p/1 "), ";")), &row); err != nil || row.X != text {
 			t.Errorf("%q gives %s", text, got)

@@ -8,14 +8,14 @@
 // The check keeps 9 bytes of each row in memory. Write splits off and scatters a range for every 32 MiB of rows, and commits
 // up to 1,024 rows at a time. A transaction that fails is tried again for two minutes.
 //
-// A byte order mark, CRLF and blank lines make no difference. A key is the field's text as written, so 1, 1.0 and 1e0 are
+// A byte order mark, CRLF between the rows and blank lines make no difference. A key is the field's text as written, so 1, 1.0 and 1e0 are
 // three keys. Control's record lists about 50,000 keys, those of the smallest files first, and keeps only the span of the
 // other files.
 //
 // # CSV
 //
-// A cell keeps its spelling, so 007 and NA stay text, as does NULL among commas. If the file's lines end in CRLF, a line
-// break within a cell becomes LF.
+// A cell keeps its spelling, so 007 and NA stay text, as does NULL among commas. A line break within a cell keeps
+// its bytes too.
 //
 // If the usual programs mean different things by a cell, and you have not said which wrote the file, the command refuses it
 // and names the line and the flags. Such cells are:
@@ -23,10 +23,9 @@
 //   - with tabs or bars, a cell that is empty or NULL, begins with a quote, or has a backslash;
 //   - with "--escapes mysql", the cell NULL;
 //   - with commas or semicolons, \N, and a cell whose backslashes could all be PostgreSQL's, MySQL's or Spark's escapes;
-//   - a quoted cell over several lines, since two stray quotes would join rows in the same way. With commas it is in doubt
-//     only if those lines would be whole rows, and with semicolons also if one of them ends as the file's rows do.
+//   - a quoted cell over several lines, since two stray quotes would join rows in the same way.
 //
-// A header with a quoted name counts as "--quotes csv". Nothing else in a file settles what one of its cells means.
+// Nothing in a file settles what one of its cells means.
 //
 // # Parquet
 //

@@ -236,7 +236,7 @@ func TestAnImportThatIsRunAgainUndoesNoLaterWrite(t *testing.T) {
 }
 
 func TestAByteOrderMarkInAQuotedCellIsText(t *testing.T) {
-	f, err := open(t, "id,v\n1,\"a\"\"\n\ufeffb\"\n\ufeff2,c", Options{Format: CSV})
+	f, err := open(t, "id,v\n1,\"a\"\"\n\ufeffb\"\n\ufeff2,c", Options{Format: CSV, Quotes: QuotesEnclose})
 	must(t, err)
 	var got string
 	must(t, f.each(t.Context(), func(uint64) {}, func(r row) error {

@@ -74,7 +74,7 @@ func TestRowsKeepTheirTextAndDigits(t *testing.T) {
 			`"at":"1970-01-01T00:00:00.000001Z","note":"é","stops":[{"docks":[1,2]},{"docks":[]},{"docks":[3]}],"tags":{"7":"x"}};` +
 			`p/0 {"id":0,"price":0.00,"fee":0.000,"day":"1970-01-01","at":"1970-01-01T00:00:00Z","note":null,"stops":[],"tags":{}};`},
 	} {
-		f, err := open(t, c.content, Options{Format: c.format})
+		f, err := open(t, c.content, Options{Format: c.format, Quotes: QuotesEnclose})
 		must(t, err)
 		if got := rowsOf(t, f); got != c.want {
 			t.Errorf("%s gave\n%s\nwant\n%s", c.format, got, c.want)
@@ -102,7 +102,7 @@ func TestStrayQuotesDoNotJoinRows(t *testing.T) {
 		joined = append(joined, strings.Replace(doubtful, "2\t", between+"2\t", 1))
 	}
 	for _, content := range joined {
-		for _, delimiter := range "\t|;" {
+		for _, delimiter := range "\t|;," {
 			content := strings.ReplaceAll(content, "\t", string(delimiter))
 			if got := outcome(t, content, Options{Format: CSV, Delimiter: delimiter}); !strings.HasPrefix(got, "line 2: ") || !strings.Contains(got, "--quotes text") {
 				t.Errorf("%q, which reads both ways, gave %s", content, got)
@@ -111,9 +111,9 @@ func TestStrayQuotesDoNotJoinRows(t *testing.T) {
 	}
 	for _, c := range []struct{ quotes, content, want string }{
 		{QuotesAreText, doubtful, `p/1 {"id":"1","n":"\"big"};p/2 {"id":"2","n":"5\""};`},
-		{QuotesEnclose, doubtful, `p/1 {"id":"1","n":"big\n2\t5"};`},
+		{QuotesEnclose, doubtful, `p/1 {"id":"1","n":"big\r\n2\t5"};`},
 		{QuotesEnclose, "id\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
-		{"", "\"id\"\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
+		{QuotesEnclose, "\"id\"\tn\n1\t\"a\nb\"\n", `p/1 {"id":"1","n":"a\nb"};`},
 	} {
 		f, err := open(t, c.content, Options{Format: CSV, Delimiter: '\t', Quotes: c.quotes})
 		must(t, err)
@@ -142,7 +142,7 @@ func TestABadFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{JSONLines, "{\"id\":1}\n{\"id\":2}\n{\"id\":\"1\"}", `line 3: line 1 has the key "p/1" too`},
 		{CSV, "id\n" + strings.Repeat("k", 4095), "line 2: the key has 4097 bytes"},
 		{CSV, "id,n\n1," + strings.Repeat("v", 4<<20), "line 2: the value has"},
-		{CSV, "id,n\n1,\"a\nb\"\n2\n", "line 4: the header has 2 cells"},
+		{CSV, "id,n\n1,\"a\nb\"\n2\n", "line 2: a quoted cell runs over several lines"},
 		{CSV, "id,n\n1,\"a\n2,b\n", "line 2: extraneous or missing"},
 		{CSV, "id,n\n,1\n", `line 2: the key field "id" is empty`},
 		{CSV, "id,n\n1,\"" + strings.Repeat("v\n", maxLineBytes), "line 2: a cell is too long"},

@@ -85,9 +85,7 @@ func (f *File) Close() error { return f.file.Close() }
 // check counts the rows and chooses where to split. The same file always gives the same splits.
 func (f *File) check(ctx context.Context) (err error) {
 	if f.options.Format == CSV {
-		if f.dialect, err = f.chooseDialect(); err != nil {
-			return err
-		}
+		f.dialect = chooseDialect(f.options)
 	}
 	var hashes []uint64
 	var samples [][]byte
