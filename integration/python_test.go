@@ -40,7 +40,7 @@ func TestPythonPackageIsTypedAndPassesItsOwnTests(t *testing.T) {
 	python := installPackage(t)
 	python("-m", "unittest", "discover", outside.Root("python", "tests")).expectExit(t, 0, "\nOK\n")
 	python("-m", "mypy", "--strict", outside.Root("python", "rangefeed"), outside.Root("integration", "python", "follow.py"),
-		outside.Root("integration", "python", "follow_async.py"), outside.Root("integration", "python", "rolling.py")).expectExit(t, 0, "Success")
+		outside.Root("integration", "python", "follow_async.py"), outside.Root("integration", "python", "rolling.py"), outside.Root("examples", "groups", "totals.py")).expectExit(t, 0, "Success")
 }
 
 func TestPythonPackageFollowsTheFeedThroughPausedAndKilledNodes(t *testing.T) {
