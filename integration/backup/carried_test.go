@@ -254,9 +254,8 @@ func anImport(s *site) func(*site, bool) {
 		if next.importFile("late").Wait() == nil {
 			s.t.Error("a row that was imported after the backup, and deleted, is back")
 		}
-		if err := next.importFile("new").Wait(); (err == nil) != lossless {
-			s.t.Errorf("the import of a new file ended with %v", err)
-		}
+		// After a switchover the record is whole. The backup has still forgotten what the application deleted just before it.
+		next.importFile("new").fails(1, map[bool]string{true: "no history from before its backup", false: "cannot tell whether this file was imported before"}[lossless])
 		next.importFile("new", "--existing", "keep").succeeds()
 	}
 }

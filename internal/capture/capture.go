@@ -64,7 +64,11 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		return err
 	}
 	defer c.front.Close()
-	defer gateway.New(n, cfg.Control, link.ClusterID, c.history, c.leaderless).Close()
+	hasOthersIDs := func() bool {
+		view, _ := link.View()
+		return view.Horizons.Bottom() < view.Lineage.FilledUntil()
+	}
+	defer gateway.New(n, cfg.Control, link.ClusterID, hasOthersIDs, c.history, c.leaderless).Close()
 
 	alarm := newAlarm(n.Dir, n.Metrics)
 	c.join = newJoinKeeper(cfg, n, link, alarm)

@@ -17,6 +17,16 @@ func (l Lineage) Backup() (ts timestamp.TS) {
 	return ts
 }
 
+// FilledUntil returns a timestamp above all the commits that came with a backup or a log, or 0 if none did.
+func (l Lineage) FilledUntil() (ts timestamp.TS) {
+	for _, a := range l.GetAncestors() {
+		if !a.Copied {
+			ts = max(ts, secondOf(a.NextTimeline).Add(time.Second))
+		}
+	}
+	return ts
+}
+
 // MayHaveExpired returns a timestamp up to which the cluster may have commits of ids that an ancestor's horizon had passed, or 0.
 func (l Lineage) MayHaveExpired() timestamp.TS {
 	if l.Backup() == 0 {

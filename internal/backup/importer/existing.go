@@ -113,6 +113,9 @@ func (f *File) findNewRows(ctx context.Context, db *kv.DB, admin *client.Admin, 
 		case imported.KnownUntil(record) < horizon:
 			return fmt.Errorf("nothing was written, since the cluster was created by an earlier release, used by one, restored or rebuilt, and so cannot tell whether this file was imported before and %q has been deleted since; "+
 				"if no row of an unrecorded import has been deleted, and nobody still imports with a release from before cluster version 3, give --trust-record once, and new files need no flag from then on; otherwise %w", missing, ErrUndecided)
+		case status.YoungBackup != 0:
+			return fmt.Errorf("nothing was written, since the cluster has no history from before its backup of %s, and so cannot tell whether %q was deleted shortly before that; "+
+				"take any such rows out of the file, and %w", status.YoungBackup.Time().Format(client.TimeLayout), missing, ErrUndecided)
 		}
 		return nil
 	})

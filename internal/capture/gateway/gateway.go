@@ -38,7 +38,9 @@ const (
 type Gateway struct {
 	cfg     kv.Config
 	cluster func() uint64
-	history *backfill.Client
+	// hasOthersIDs reports whether the stores may still have ids that another cluster has recorded.
+	hasOthersIDs func() bool
+	history      *backfill.Client
 	// Requests of up to minRequestBytes have room of their own, so that they never wait behind slow uploads.
 	smallRoom, largeRoom *semaphore.Weighted
 	aheadRoom            *semaphore.Weighted // See readAhead.
@@ -53,9 +55,9 @@ type Gateway struct {
 }
 
 // New adds the routes to a node. cluster returns the id of the node's cluster, which a restore changes.
-func New(n *node.Node, control []string, cluster func() uint64, history *backfill.Client, leaderless Leaderless) *Gateway {
+func New(n *node.Node, control []string, cluster func() uint64, hasOthersIDs func() bool, history *backfill.Client, leaderless Leaderless) *Gateway {
 	g := newGateway(control, cluster)
-	g.history, g.leaderless = history, leaderless
+	g.hasOthersIDs, g.history, g.leaderless = hasOthersIDs, history, leaderless
 	if n.Certs != nil {
 		g.cfg.CA, g.cfg.Cert, g.cfg.Key = n.Certs.Files()
 	}
@@ -163,6 +165,11 @@ func (g *Gateway) postTxn(w http.ResponseWriter, r *http.Request, at *place) err
 	}
 	var ts kv.Timestamp
 	err = at.inTurn(r.Context(), g.commits, size, t.keys(), func(ctx context.Context, db *kv.DB) (err error) {
+		if t.nameless != nil && g.hasOthersIDs() {
+			if err := t.adoptNameless(ctx, db); err != nil {
+				return err
+			}
+		}
 		ts, err = t.run(ctx, db, g.history)
 		return err
 	})

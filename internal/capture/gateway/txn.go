@@ -33,6 +33,7 @@ var errAnswered = errors.New("a transaction with this id has committed")
 // A txn is one request to POST /v1/txn.
 type txn struct {
 	marker     []byte // The key that stands for its id, or nil.
+	nameless   []byte // What that is in a cluster without certificates, or nil if this is one.
 	conditions []condition
 	writes     []kv.Write
 }
@@ -48,7 +49,9 @@ func parseTxn(p *httpapi.Params, caller string) (t txn, err error) {
 		if id == "" || len(id) > maxIDBytes {
 			p.Fail(`"id" must have 1 to %d bytes`, maxIDBytes)
 		}
-		t.marker = fmt.Appendf(nil, "%s%x", markerPrefix, sha256.Sum256(fmt.Appendf(nil, "%q%q", caller, id)))
+		if t.marker = markerOf(caller, id); caller != "" {
+			t.nameless = markerOf("", id)
+		}
 	}
 	p.Objects("if", maxEntries, func(entry *httpapi.Params) {
 		c := condition{key: keyOf(entry), absent: entry.Bool("absent")}
@@ -78,6 +81,24 @@ func parseTxn(p *httpapi.Params, caller string) (t txn, err error) {
 		p.Fail(`give at least one "put" or "delete"`)
 	}
 	return t, p.Err()
+}
+
+func markerOf(caller, id string) []byte {
+	return fmt.Appendf(nil, "%s%x", markerPrefix, sha256.Sum256(fmt.Appendf(nil, "%q%q", caller, id)))
+}
+
+// adoptNameless makes the request a repeat if its id has committed without a certificate, as before a switchover that turned TLS on.
+// Nobody can commit such an id in this cluster, so the answer cannot change before the request runs.
+func (t *txn) adoptNameless(ctx context.Context, db *kv.DB) error {
+	probe, err := db.Begin(ctx) // It is never committed.
+	if err != nil {
+		return err
+	}
+	first, _, err := withDoubt(probe.Once(ctx, t.nameless))
+	if first != 0 {
+		t.marker = t.nameless
+	}
+	return err
 }
 
 func keyOf(p *httpapi.Params) []byte {

@@ -27,6 +27,9 @@ import (
 // waited for. The present, written in RFC 3339, means the end of this millisecond.
 const clockGrace = 3 * time.Millisecond
 
+// recently is how long ago a new consumer's until may be, and still count as its present.
+const recently = time.Minute
+
 // A request is a feed as asked for, over either protocol.
 type request struct {
 	cursor.Request
@@ -243,7 +246,7 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 		}
 		view, _ := s.cfg.Control.View()
 		r.From = min(now, view.Lineage.Final())
-		if r.ifNew.given() && r.consumer != "" { // A job that reads up to the present has chosen its until before this call.
+		if r.consumer != "" && (r.ifNew.snapshot || r.ifNew.now && r.Until.Add(recently) > r.From) { // A job has chosen its until before this call.
 			r.From = min(r.From, r.Until)
 		}
 	}

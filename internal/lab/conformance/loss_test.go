@@ -40,6 +40,8 @@ func TestNoFeedOrAuditCrossesTheLossOfARestoreUntilItAcceptsThat(t *testing.T) {
 	s.same(fresh.past(third[0].TS), third)
 
 	from, until := fmt.Sprint(kept.TS), fmt.Sprint(third[0].TS)
+	s.call(s.capture, "GET /v1/feed?consumer=billing&accept_loss=%s", id).names(409, "commits that are now lost")
+	s.rangefeed(0, "consumer", "ack", "billing", from)
 	for query, code := range map[string]int{"": 409, "&accept_loss=other": 409, "&accept_loss=other," + id: 200} {
 		if resp := s.request(s.capture, "GET /v1/feed?consumer=billing&until="+until+query, ""); resp.StatusCode != code {
 			t.Errorf("a bare name with %q got %s", query, resp.Status)

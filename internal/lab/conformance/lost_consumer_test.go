@@ -19,6 +19,9 @@ func TestARestoredClusterStartsNoUnknownConsumerAtThePresent(t *testing.T) {
 
 	s.call(s.capture, "GET /v1/feed?consumer=lost").names(409, "was restored")
 	s.call(s.capture, "GET /v1/feed?consumer=lost&if_new=now").names(409, "was restored")
+	s.call(s.capture, "GET /v1/feed?consumer=lost&if_new=snapshot").names(409, "was restored")
+	s.call(s.capture, "GET /v1/feed?consumer=kept&%s", s.acceptingLosses()).names(409, fmt.Sprint("consumer ack kept ", kept))
+	s.rangefeed(0, "consumer", "ack", "kept", fmt.Sprint(kept))
 	s.rangefeed(1, "tail", "--consumer", "lost")
 	s.rangefeed(1, "tail", "--consumer", "lost", "--if-new", "now")
 	s.call(s.capture, "GET /v1/consumers/lost").is(404)
