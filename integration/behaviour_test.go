@@ -169,8 +169,10 @@ func TestEveryClientsWorkerRejoinsAfterItsGroupHasReadOnBeyondTheHorizon(t *test
 		must(t, err)
 		standIns.Go(func() {
 			defer w.Close()
-			for range w.Batches(ctx) {
-				w.Ack()
+			for _, err := range w.Batches(ctx) {
+				if w.Ack(); err != nil && ctx.Err() == nil {
+					t.Errorf("the stand-in for %s: %v", name, err)
+				}
 			}
 		})
 	}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"regexp"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
 // advisedCommand finds the commands that a refusal names.
@@ -99,4 +101,25 @@ func lostNamesAreRefused(s *site) {
 	}
 	s.follow(refusal, 1)
 	must(s.t, s.begins("early", true, ""))
+}
+
+func TestALapsedNameIsStillRefusedAfterASwitchover(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, cluster.Config{}, t.TempDir())
+	lapsed := client.Options{Consumer: "mirror", IfNew: client.BeginWithSnapshot}
+	must(t, p.primary.feed.Ack(t.Context(), lapsed.Consumer, p.primary.now()))
+	horizon := p.primary.now().String()
+	await(t, "the collection", func() bool { return p.primary.begin("gc", "--force", "--horizon", horizon).Wait() == nil })
+	wantRefusal := func(s *site) {
+		if _, err := s.feed.Read(t.Context(), lapsed); !errors.As(err, new(*client.ResumeTooOldError)) {
+			t.Errorf("a mirror that has missed changes got %v", err)
+		}
+	}
+	wantRefusal(p.primary) // That ends its hold.
+	p.documented("sink backup")
+	p.documented("backup").succeeds()
+	p.documented("standby").awaitLine("following the log")
+	p.documented("demote --to").succeeds()
+	p.standby.begin("promote").succeeds()
+	wantRefusal(p.standby)
 }

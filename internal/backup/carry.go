@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/rangefeed/rangefeed/internal/archive"
 	"github.com/rangefeed/rangefeed/internal/horizons"
@@ -47,12 +48,25 @@ func (s *standby) loadCarriedIDs(ctx context.Context, demotion *pb.ArchiveOrigin
 	})
 }
 
+// namesOf returns every name that a demotion passes on. One whose hold has lapsed has no expiry. It goes along, or its reader would begin anew.
+func namesOf(origin *pb.ArchiveOrigin) (names []*pb.Hold) {
+	for _, h := range origin.Consumers {
+		if h.Expires < origin.Ts {
+			h.Expires = 0
+		}
+		if !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) {
+			names = append(names, h)
+		}
+	}
+	return names
+}
+
 // checkCarried returns why a standby in the state own cannot take over all that a demoted cluster had.
 func checkCarried(demotion *pb.ArchiveOrigin, own *pb.SurveyResponse) error {
 	if demotion.Carried == nil {
 		return errors.New("an earlier release has recorded the demotion, without the transactions' ids and the sinks' records: start the demoted cluster with the new binary, and run `rangefeed demote` on it again")
 	}
-	for _, h := range demotion.Consumers {
+	for _, h := range consumersOf(demotion) {
 		if horizon := historyOfStandby(own).Highest(h.Keys.Spans()...); isHeld(h, demotion.Carried) && timestamp.TS(h.HeldFrom()) < horizon {
 			return needsUndo{
 				fmt.Sprintf("this standby has the history only from %s, and consumer %q had not come so far", archive.Moment(horizon), h.Name),

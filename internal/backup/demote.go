@@ -188,7 +188,7 @@ func (c *Cluster) completeDemotion(ctx context.Context, to *archive.Archive, fin
 			return cmp.Or(last.Obstacle, fmt.Errorf("the log has yet to reach %s: see that `rangefeed sink backup` is running", archive.Moment(final)))
 		}
 		origin := now.Origin
-		origin.Consumers, origin.Ts, origin.Carried.Ids = consumersOf(origin), uint64(final), ids
+		origin.Consumers, origin.Ts, origin.Carried.Ids = namesOf(origin), uint64(final), ids
 		return to.CompleteDemotion(ctx, origin)
 	})
 }

@@ -37,10 +37,15 @@ func Inherit(r *pb.HorizonRecord, parent *pb.ArchiveOrigin, lossless bool) {
 	RaiseEach(r, horizons.Flat(timestamp.TS(parent.Ts)))
 	r.Holds = slices.DeleteFunc(r.Holds, func(h *pb.Hold) bool { return !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) })
 	for _, h := range parent.Consumers {
-		if i, found := search(r, h.Name); !found && len(r.Holds) < MaxHolds && h.Expires >= parent.Ts && !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) {
+		if i, found := search(r, h.Name); !found && len(r.Holds) < MaxHolds && (lossless || h.Expires >= parent.Ts) && !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) {
 			hold := &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Place: h.Place, PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan, Keys: h.Keys}
-			if whole := wholeFrom(r, h.Keys); !lossless || h.Ts < whole {
-				hold.Ts, hold.Restarted, hold.Provisional = min(h.Ts, goneBelow(r, h.Keys)-1), max(h.HeldFrom(), whole), false
+			if !lossless && h.Owner == pb.SinkOwner && max(h.HeldFrom(), wholeFrom(r, h.Keys)) >= r.Horizon {
+				hold.Keys = nil // It may have got more tables since. Its next feed names its keys again.
+			}
+			if whole := wholeFrom(r, hold.Keys); h.Expires < parent.Ts && h.Ts < whole { // It has lapsed, and stays only to be refused.
+				hold.Ts, hold.Passed, hold.Provisional = min(h.Ts, goneBelow(r, hold.Keys)-1), 1, false
+			} else if !lossless || h.Ts < whole {
+				hold.Ts, hold.Restarted, hold.Provisional = min(h.Ts, goneBelow(r, hold.Keys)-1), max(h.HeldFrom(), whole), false
 			}
 			r.Holds = slices.Insert(r.Holds, i, hold)
 		}

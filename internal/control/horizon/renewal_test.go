@@ -47,3 +47,22 @@ func TestOnlyAnActSinceTheLastDisasterEndsTheDoubtAboutAName(t *testing.T) {
 		t.Error("an acknowledgement must end the doubt of its own disaster, and of no later one")
 	}
 }
+
+func TestARestoredSinkHoldsAllKeysUntilItNamesItsOwn(t *testing.T) {
+	r := &pb.HorizonRecord{}
+	Inherit(r, &pb.ArchiveOrigin{Ts: uint64(hour(90)), Consumers: []*pb.Hold{
+		{Name: "sink", Owner: pb.SinkOwner, Ts: uint64(hour(89)), Expires: uint64(hour(160)), Keys: heldTables("a")},
+	}}, false)
+	if (Policy{MaxHold: 72 * time.Hour}).Advance(r, Moment{Resolved: hour(120), Now: hour(120)}); Of(r).Top() != hour(90) {
+		t.Errorf("a table that is newer than the backup has history only from %s", Of(r).Top())
+	}
+}
+
+func TestASwitchoverPassesOnALapsedNameThatHoldsNothing(t *testing.T) {
+	r := &pb.HorizonRecord{}
+	Inherit(r, &pb.ArchiveOrigin{Ts: uint64(hour(90)), Consumers: []*pb.Hold{{Name: "mirror", Ts: uint64(hour(80))}}}, true)
+	Policy{MaxHold: 72 * time.Hour}.Advance(r, Moment{Resolved: hour(100), Now: hour(100)})
+	if h := Find(r, "mirror"); h == nil || h.Ts > uint64(hour(80)) || Of(r).Bottom() != hour(100) {
+		t.Errorf("the record is %v", r)
+	}
+}

@@ -291,7 +291,7 @@ func testNewConsumers(s site) {
 	s.call(s.capture, "GET /v1/consumers/dispatch").is(404)
 	for _, ifNew := range []string{"snapshot", "now"} { // A batch job's first run.
 		if from := s.feed("consumer=batch-%s&if_new=%[1]s&until=%d", ifNew, s.now()).from; from < earlier[0].TS {
-			s.t.Errorf("with if_new=%s, a job begins at %d", ifNew, from)
+			s.Errorf("with if_new=%s, a job begins at %d", ifNew, from)
 		}
 	}
 
