@@ -25,7 +25,7 @@ stays in the destination as it is, and its closed periods keep their answers.
 This cannot be undone.`,
 		}, func(_ *client.Client, _ client.SinkRecord, order *client.SinkReload) (string, error) {
 			order.Retire = true
-			return "The sink stops writing the table within a few seconds.", nil
+			return "The sink gives the table its changes up to now, and then stops writing it.", nil
 		})
 	})
 }

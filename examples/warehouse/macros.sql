@@ -9,7 +9,8 @@ CREATE OR REPLACE TEMP TABLE rangefeed_manifests AS
   SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number, files, "tables", progress.*,
     follows IS NOT DISTINCT FROM lag(id) OVER (PARTITION BY part ORDER BY number) AS in_line
   FROM read_json('manifests/*/*.json', filename = true, columns = {id: 'TEXT', follows: 'TEXT', files: 'STRUCT("table" TEXT, path TEXT)[]', "tables": 'MAP(TEXT, TEXT)',
-    progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, timeline TEXT, all_held BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT), dropped TEXT[])'});
+    progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, timeline TEXT, all_held BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT), dropped TEXT[],
+      reloads MAP(TEXT, STRUCT("order" BIGINT, prefix TEXT, retires BOOLEAN)), sweeps MAP(TEXT, STRUCT("order" BIGINT, done BOOLEAN)))'});
 
 CREATE OR REPLACE TEMP VIEW rangefeed_partitions AS
   SELECT part, count(*) = max(number) AS unbroken, min(number) FILTER (NOT in_line) - 1 AS replaced,
@@ -23,12 +24,20 @@ SET VARIABLE files = (
   SELECT map(list("table"), list(paths)) FROM (
     SELECT "table", list(path) AS paths FROM (SELECT unnest(files, recursive := true) FROM rangefeed_manifests)
     ANTI JOIN (SELECT unnest(last.dropped) AS "table" FROM rangefeed_partitions) USING ("table") GROUP BY ALL));
--- A snapshot's rows have the timestamp at which their partition stood. A table has a state once each has had one.
+-- A retired table may have been deleted.
+SET VARIABLE kept = (
+  SELECT list(path) FROM (SELECT unnest(map_values(getvariable('files')), recursive := true) AS path)
+  ANTI JOIN (SELECT path FROM (SELECT unnest(files, recursive := true) FROM rangefeed_manifests)
+    SEMI JOIN (SELECT unnest(map_entries(reloads), recursive := true) FROM rangefeed_manifests) ON key = "table" AND retires
+    ANTI JOIN unnest(getvariable('present')::TEXT[]) AS present(path) USING (path)) USING (path));
+-- A snapshot's rows have the timestamp at which their partition stood. A table has a state once each has had one, or a whole reload.
 SET VARIABLE state_since = (
   SELECT map(list(name), list(ts)) FROM (
     SELECT name, max(ts) AS ts FROM (
       SELECT part, name, min("checkpoint") AS ts
-      FROM (SELECT part, "checkpoint", unnest(flatten([l."tables" FOR l IN loads])) AS name FROM rangefeed_manifests) GROUP BY part, name)
+      FROM (SELECT part, "checkpoint", unnest(flatten([l."tables" FOR l IN loads])) AS name FROM rangefeed_manifests
+        UNION ALL SELECT part, "checkpoint", key FROM (SELECT part, "checkpoint", reloads, unnest(map_entries(sweeps), recursive := true) FROM rangefeed_manifests)
+        WHERE done AND reloads[key]."order" = "order" AND reloads[key].prefix IS NULL) GROUP BY part, name)
     GROUP BY name HAVING count(*) = (SELECT count(*) FROM rangefeed_partitions)));
 -- Each partition takes on a table at a checkpoint of its own. Only above the last is every transaction whole.
 SET VARIABLE begun = (
@@ -98,7 +107,7 @@ CREATE OR REPLACE MACRO misfits(name) AS TABLE
   FROM (FROM (FROM rangefeed_rows(name) WHERE misfit IS NOT NULL AND op <> 'delete') AS m
     ANTI JOIN rangefeed_rows(name) AS later
       ON later.key IS NOT DISTINCT FROM m.key AND later.key_bytes IS NOT DISTINCT FROM m.key_bytes AND later.ts > m.ts) AS m
-  ANTI JOIN (SELECT key, key_bytes, ts, misfit FROM read_parquet(flatten(map_values(getvariable('files')))) WHERE ts <= getvariable('as_of')) AS later
+  ANTI JOIN (SELECT key, key_bytes, ts, misfit FROM read_parquet(getvariable('kept')) WHERE ts <= getvariable('as_of')) AS later
     ON coalesce(encode(later.key), later.key_bytes) = CASE WHEN rangefeed_stray(m.misfit) THEN coalesce(encode(m.key), m.key_bytes) END
       AND (later.ts > m.ts OR later.ts = m.ts AND NOT rangefeed_stray(later.misfit));
 
@@ -118,7 +127,7 @@ CREATE OR REPLACE MACRO state(name) AS TABLE
   FROM rangefeed_rows(name)
   WHERE rangefeed_unchanged(name, (SELECT CASE
     WHEN NOT coalesce(getvariable('state_since')[name] <= getvariable('as_of'), false)
-      THEN error('the sink began without a snapshot, so it has only changes; start each partition once with --resend, and then run them all to the same --until')
+      THEN error('the sink began without a snapshot, so it has only changes; reload the table, and then run them all to the same --until')
     WHEN count(*) > 0 THEN error(format('{} rows are in misfits(''{}''), such as: {}', count(*), name, min(misfit)))
     ELSE true END FROM misfits(name)))
   -- A table that was sent again may have two rows of one key and timestamp.

@@ -57,5 +57,6 @@ func TestAReloadThatWasOrderedBeforeASwitchoverIsFinishedAfterIt(t *testing.T) {
 
 	declare("value.amount > 0")
 	p.standby.begin(order...).succeeds()
+	p.standby.begin(bill("0")...).succeeds()
 	wantBilled(301)
 }

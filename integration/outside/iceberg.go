@@ -52,16 +52,21 @@ func (c *Iceberg) Call(path, body string, answer any) error {
 var errServer = errors.New("the catalog has failed")
 
 // call tries again after a server's error. When one client hangs up, SeaweedFS fails the requests that others have under way.
+// Drop takes a table out of the catalog.
+func (c *Iceberg) Drop(namespace, table string) error {
+	return c.callOnce(http.MethodDelete, c.Catalog+"/v1/"+TableBucket+"/namespaces/"+namespace+"/tables/"+table, "", "", nil)
+}
+
 func (c *Iceberg) call(url, target, body string, answer any) error {
 	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		if err := c.callOnce(url, target, body, answer); !errors.Is(err, errServer) || time.Now().After(deadline) {
+		if err := c.callOnce(http.MethodGet, url, target, body, answer); !errors.Is(err, errServer) || time.Now().After(deadline) {
 			return err
 		}
 	}
 }
 
-func (c *Iceberg) callOnce(url, target, body string, answer any) error {
-	r, err := http.NewRequest(http.MethodGet, url, strings.NewReader(body))
+func (c *Iceberg) callOnce(method, url, target, body string, answer any) error {
+	r, err := http.NewRequest(method, url, strings.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -81,6 +86,9 @@ func (c *Iceberg) callOnce(url, target, body string, answer any) error {
 		return err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusNoContent {
+		return nil
+	}
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(response.Body)
 		err = fmt.Errorf("%s: %s: %s", url, response.Status, text)

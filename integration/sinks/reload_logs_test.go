@@ -21,7 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
-// A logReader keeps the rows of a log. Unless it is lenient, each previous value must be the row that it has.
+// A logReader keeps the rows of a log. Unless it is lenient, each previous value must be the row that it has, or that without the phone.
 type logReader struct {
 	t       *testing.T
 	lenient bool
@@ -30,7 +30,7 @@ type logReader struct {
 
 // take is given empty texts for rows that are not there.
 func (r *logReader) take(key, before, after string) {
-	if !r.lenient && r.rows[key] != before {
+	if had := r.rows[key]; !r.lenient && before != had && before != strings.Replace(had, `,"phone":"555"`, "", 1) {
 		r.t.Fatalf("the log takes back %q for %s, which had %q", before, key, r.rows[key])
 	}
 	if r.rows[key] = after; after == "" {
@@ -199,7 +199,9 @@ func TestEachKindTakesNewRulesAmidALoadAndRetiresATable(t *testing.T) {
 			settle(p, noRules)
 
 			r.order(0, "retire")
-			r.sink("--until", l.now(t).String()).exits(0, "")
+			p = r.sink()
+			r.awaitDone()
+			p.kill()
 			retired := read()
 			r.sink("--until", l.now(t).Add(time.Second).String()).exits(0, "")
 			r.compare("the retired table", read(), retired)
@@ -246,6 +248,7 @@ func TestAReloadMakesEachKindEqualToAStoreThatHasLostRanges(t *testing.T) {
 	syncAll(accept)
 	for _, r := range trials {
 		r.order(0, "reload")
+		r.sink(accept, "--until=0").exits(0, "")
 		l.commit(t, r.key(3), invoiceOf(4))
 	}
 	syncAll(accept)

@@ -76,17 +76,33 @@ func (r *reloadTrial) order(code int, verb string, flags ...string) string {
 	return r.run(r.t, code, append([]string{verb, r.name, r.name + "_invoices"}, flags...)...)
 }
 
+// take has a stopped sink take its orders, and read nothing. A ledger dates them then.
+func (r *reloadTrial) take() {
+	r.t.Helper()
+	r.sink("--until=0").exits(0, "")
+}
+
+func (r *reloadTrial) lastOrder() client.SinkReload {
+	found, err := r.feed.Sinks(r.t.Context(), r.name)
+	must(r.t, err)
+	return found.Sinks[0].Reloads[len(found.Sinks[0].Reloads)-1]
+}
+
 func (r *reloadTrial) awaitDone() {
 	r.t.Helper()
 	eventually(r.t, func() error {
 		found, err := r.feed.Sinks(r.t.Context(), r.name)
 		must(r.t, err)
-		if s := found.Sinks[0]; len(s.Reloads[len(s.Reloads)-1].FinishedBy) < len(s.Partitions) {
-			time.Sleep(100 * time.Millisecond)
-			return fmt.Errorf("the last order is not done: %+v", s)
-		}
-		return nil
+		return r.doneBy(len(found.Sinks[0].Partitions))
 	})
+}
+
+func (r *reloadTrial) doneBy(partitions int) error {
+	if o := r.lastOrder(); len(o.FinishedBy) < partitions {
+		time.Sleep(100 * time.Millisecond)
+		return fmt.Errorf("the last order is not done: %+v", o)
+	}
+	return nil
 }
 
 // write amends, adds and deletes invoices until it is stopped. A few keys are far busier than the rest.
@@ -389,6 +405,7 @@ func TestRowsThatNewRulesBringInAndThatDoNotFitHoldTheirPeriodOpen(t *testing.T)
 	declare("!value.draft", "decimal(2,0)")
 	sync().exits(0, "")
 	declare("value.draft", "decimal(2,0)")
+	d.take()
 	put("amended", 50)
 	sync().exits(0, "has been reloaded")
 	if got := billed(); got != "1 3" {
@@ -403,17 +420,15 @@ func TestRowsThatNewRulesBringInAndThatDoNotFitHoldTheirPeriodOpen(t *testing.T)
 
 	// A reload waits for the correction of a version that was discarded under the earlier rules, and no longer.
 	for _, c := range []struct{ key, sound, where, want string }{{"bad", "7", "!value.draft", "1 0"}, {"final", "1", "value.draft", "377 0"}} {
-		before, err := os.ReadFile(d.file)
 		declare(c.where, "decimal(3,0)")
-		d.order(0, "reload", "--tables", d.file) // Now, so that the rules can change before the correction.
-		must(t, err, os.WriteFile(d.file, before, 0o600))
+		d.order(0, "reload", "--tables", d.file)
 		put(c.key, `"?"`)
-		d.sink("--until", l.now(t).String()).exits(0, "")
+		d.take() // Now, so that the rules change before the correction.
 		uncorrected := l.now(t).String()
+		d.sink("--until", uncorrected).exits(1, "has a dead letter from before them")
 		put(c.key, c.sound)
 		corrected := l.now(t).String()
 		d.sink("--until=0", "--discard", "late/invoice/"+c.key).exits(0, "")
-		declare(c.where, "decimal(3,0)")
 		d.sink("--until", uncorrected).exits(1, "cannot finish the reload")
 		d.sink("--until", corrected).exits(0, "has been reloaded")
 		if sync().exits(0, ""); billed() != c.want {
@@ -466,6 +481,7 @@ func TestALedgerThatIsRestoredFromBeforeTwoChangesOfItsRulesRepeatsBoth(t *testi
 	change := func(to rule) client.Timestamp {
 		d.declare(to)
 		d.order(0, "reload", "--tables", d.file)
+		d.take()
 		sync().exits(0, "has been reloaded")
 		return d.switchedAt()
 	}

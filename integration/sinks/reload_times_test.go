@@ -13,12 +13,6 @@ import (
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
-func (d reloadedDatabase) lastOrder() client.SinkReload {
-	found, err := d.feed.Sinks(d.t.Context(), d.name)
-	must(d.t, err)
-	return found.Sinks[0].Reloads[len(found.Sinks[0].Reloads)-1]
-}
-
 func TestALedgerThatIsBehindBillsTheTimeBeforeAnOrderAsItWas(t *testing.T) {
 	t.Parallel()
 	l, url := startLab(t), outside.StartPostgres(t).URL
@@ -39,9 +33,13 @@ func TestALedgerThatIsBehindBillsTheTimeBeforeAnOrderAsItWas(t *testing.T) {
 	night := fallBehind()
 	d.declare(largeOmits)
 	d.order(0, "reload", "--tables", d.file)
-	ordered := d.lastOrder().Ordered
+	d.take()
+	at := d.switchedAt()
+	if at < d.lastOrder().Ordered {
+		t.Errorf("the rules have changed at %s, before their order", at)
+	}
 	ruleAt := func(ts client.Timestamp) rule {
-		return map[bool]rule{true: smallOnly, false: largeOmits}[ts <= ordered]
+		return map[bool]rule{true: smallOnly, false: largeOmits}[ts <= at]
 	}
 	for _, until := range []client.Timestamp{night, fallBehind()} {
 		runTo(until)
@@ -73,6 +71,7 @@ func TestARestoredLedgerRepeatsNewRulesThatAMendHasFollowedWithinTheirPeriod(t *
 	d.declare(noRules)
 	sync() // So the rules change later than they were ordered.
 	d.declare(smallOnly)
+	d.take()
 	sync()
 	for i := range 2 {
 		d.order(0, "reload", "--prefix", d.key(i))
@@ -89,6 +88,40 @@ func TestARestoredLedgerRepeatsNewRulesThatAMendHasFollowedWithinTheirPeriod(t *
 	if again, err := d.ask(history); again != given || !strings.HasPrefix(given, fmt.Sprint(30, " ")) {
 		t.Errorf("the restored history has %s (%v), where the lost one had %s", again, err, given)
 	}
+}
+
+func TestALedgerThatIsRestoredBeforeItTakesAnOrderClosesItsPeriodsAsTheyWere(t *testing.T) {
+	t.Parallel()
+	l, server := startLab(t), outside.StartPostgres(t).URL
+	admin, url := connect(t, server), server[:strings.LastIndex(server, "/")]+"/live"
+	manage := func(statement string) {
+		eventually(t, func() error { _, err := admin.Exec(t.Context(), statement); return err })
+	}
+	manage(`CREATE DATABASE live`)
+	d := reloadedDatabase{reloadTrial: newReloadTrial(t, l, "untaken", 100, "postgres", "--url", url, "--history", "--period", "1s")}
+	d.declare(noRules)
+	d.sink("--until", l.now(t).String()).exits(0, "")
+	manage(`CREATE DATABASE backup TEMPLATE live`)
+	d.declare(smallOnly)
+	d.order(0, "reload", "--tables", d.file)
+	d.declare(noRules)
+	l.commit(t, d.key(80), invoiceOf(81))
+	billed := l.now(t).Add(2 * time.Second)
+	d.sink("--until", billed.String()).exits(0, "")
+
+	manage(`DROP DATABASE live`)
+	manage(`ALTER DATABASE backup RENAME TO live`)
+	d.conn = connect(t, url)
+	d.declare(smallOnly)
+	d.sink()
+	d.awaitDone()
+	d.awaitClose()
+	if at := d.switchedAt(); at < billed || d.lastOrder().At != at {
+		t.Errorf("the rules have changed at %s, the cluster says %s, and periods had been billed up to %s", at, d.lastOrder().At, billed)
+	}
+	d.checkPeriods(func(ts client.Timestamp) rule {
+		return map[bool]rule{true: noRules, false: smallOnly}[ts <= d.switchedAt()]
+	})
 }
 
 func TestANewSinkUnderADeletedNameHasNoneOfItsOrders(t *testing.T) {
@@ -127,6 +160,7 @@ func TestNewRulesThatLeaveABadVersionOutAreNoCorrectionOfIt(t *testing.T) {
 	l.commit(t, d.key(7), `{"amount":70.5}`)
 	d.declare(smallOnly)
 	d.order(0, "reload", "--tables", d.file)
+	d.take()
 	sync().exits(1, "has a dead letter from before them")
 	sync("--discard", d.key(7)).exits(1, "is not discarded while the store has it")
 	l.commit(t, d.key(7), invoiceOf(71))
@@ -148,6 +182,7 @@ func TestALedgerWithHashesIsVerifiedWithoutItsSecretAndRestoredOnlyWithIt(t *tes
 	manage(`CREATE DATABASE backup TEMPLATE live`)
 	r.declare(rule{text: `mask: {value.phone: hash}, `})
 	r.order(0, "reload", "--tables", r.file)
+	r.take()
 	until := l.now(t).Add(2 * time.Second)
 	verify := []string{"verify", r.name, until.Time().Truncate(time.Second).UTC().Format(time.RFC3339), "--url", url, "--tables", r.file}
 	r.sink("--until", until.String()).exits(0, "has been reloaded")

@@ -32,3 +32,24 @@ func TestATableWithoutHistoryAtTheCheckpointIsNotStored(t *testing.T) {
 		expectSuccess(t, f.run(t.Context(), m, cfg))
 	})
 }
+
+func TestANewTableIsHeldForEveryPartitionBeforeItIsStored(t *testing.T) {
+	const others = "a: {prefix: a, value: any}"
+	earlier := Progress{Version: ProgressVersion, Schema: (&memory{tables: parse(t, others)}).Needs().Schema, Since: map[string]client.Timestamp{"a": 0}, Checkpoint: last}
+	behind, cfg := earlier, testConfig()
+	behind.Checkpoint, cfg.Tables, cfg.Keys.Partition.Of = first, parse(t, others+", rows: {prefix: row/, value: any}"), 2
+	for horizon, want := range map[client.Timestamp][]string{first: {cfg.Name + ".0", cfg.Name + ".1"}, last: nil} {
+		var held []string
+		ld := &loads{job: newJob(cfg, (&memory{tables: cfg.Tables}).Needs()), source: &source{read: func(ctx context.Context, o client.Options) (reader, error) {
+			if isNew := slices.ContainsFunc(o.Keys.Prefixes, func(p []byte) bool { return string(p) == "row/" }); isNew && *o.From < horizon {
+				return nil, &client.ResumeTooOldError{Horizon: horizon}
+			} else if isNew && o.Consumer != "" {
+				held = append(held, o.Consumer)
+			}
+			return new(scriptedFeed).read(ctx, o)
+		}}}
+		if err := ld.holdAddedTables(t.Context(), earlier, map[uint32]Progress{1: behind}); !slices.Equal(held, want) || (err == nil) != (want != nil) {
+			t.Errorf("with the horizon at %s, the table is held for %v: %v", horizon, held, err)
+		}
+	}
+}

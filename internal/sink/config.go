@@ -135,8 +135,9 @@ type job struct {
 	repeats  bool // Whether it has found discards to repeat. Only the runner's goroutine uses it.
 
 	// These are a connection's, and only the runner's goroutine uses them.
-	orders reloadOrders
-	active map[*tables.Table]*activeReload
+	orders      reloadOrders
+	connectedAt client.Timestamp // Only if a ledger has orders.
+	active      map[*tables.Table]*activeReload
 }
 
 func newJob(cfg Config, needs Needs) *job {

@@ -154,6 +154,7 @@ func (r *runner) claim(ctx context.Context, w Writer, p Progress, acknowledged c
 	}
 	p.Letters = r.deadLetters.letters.list()
 	r.noteStored(w, p)
+	r.reloads.opened.Store(new(p))
 	return p, nil
 }
 
@@ -178,7 +179,7 @@ func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, ackno
 		return p, err
 	}
 	if !r.owner.claimed {
-		if err := cmp.Or(r.partitions.checkSnapshots(p), r.checkOrders(p), r.loads.checkOrdered(w, p)); err != nil {
+		if err := cmp.Or(r.partitions.checkSnapshots(p), r.checkOrders(p), r.loads.checkOrdered(w, p, r.partitions.others())); err != nil {
 			return p, Fatal(err)
 		}
 	}
@@ -216,7 +217,10 @@ func (r *runner) prepareTables(ctx context.Context, w Writer, p Progress) (_ Pro
 	if err := r.early.checkEarly(ctx, w, p, r.partitions.siblings); err != nil {
 		return p, err
 	}
-	if p, err = r.loads.adoptSchema(ctx, w, p, r.commit); err != nil {
+	if err := r.loads.holdAddedTables(ctx, p, r.partitions.found); err != nil {
+		return p, err
+	}
+	if p, err = r.loads.adoptSchema(ctx, w, p, r.partitions.others(), r.commit); err != nil {
 		return p, err
 	}
 	if p, err = r.spelling.storeProofs(ctx, w, p, r.commit); err != nil {
@@ -244,6 +248,9 @@ func (r *runner) copyLoad(ctx context.Context, w Writer, p Progress) (_ Progress
 
 // copyChanges follows the feed from p's checkpoint. It returns nil only at Config.Until.
 func (r *runner) copyChanges(ctx context.Context, w Writer, p Progress) (err error) {
+	if err := r.reloads.checkLeft(p); err != nil {
+		return err
+	}
 	// Each connection replays, since the destination may have lost the last replay.
 	if p, err = r.deadLetters.replay(ctx, w, p, r.commit); err != nil {
 		return err
@@ -271,7 +278,10 @@ func (r *runner) pumpChanges(ctx context.Context, w Writer, p Progress, until *c
 		if s.Until, err = r.stopForRules(p, s.Until); err != nil {
 			return p, err
 		}
-		if p, err = r.pump(ctx, w, p, s); err != nil || s.Until == until {
+		if p, err = r.pump(ctx, w, p, s); err == nil {
+			err = r.reloads.checkLeft(p)
+		}
+		if err != nil || s.Until == until {
 			return p, err
 		}
 	}

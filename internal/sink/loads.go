@@ -42,22 +42,32 @@ func (ld *loads) begin(p Progress) Progress {
 	return p
 }
 
-// checkOrdered refuses before a takeover the loads that adoptSchema would refuse after it. One that is under way may have to be given up first.
-func (ld *loads) checkOrdered(w Writer, p Progress) error {
-	if p.Loading {
-		return nil
-	}
+// checkOrdered refuses before a takeover the loads and orders that adoptSchema would refuse after it. A load that is under way may have to be given up first.
+func (ld *loads) checkOrdered(w Writer, p Progress, siblings []Progress) error {
 	_, fills := w.(Backfiller)
+	if _, err := ld.planOrders(p, siblings, fills); err != nil || p.Loading {
+		return err
+	}
 	return ld.checkResendable(p, fills)
 }
 
-// takeOrders returns the Reloads that p is to have. A Reconciler takes them in its Backfill instead.
-func (ld *loads) takeOrders(ctx context.Context, w Writer, p Progress) (map[string]Reload, error) {
+// planOrders returns the orders that p is to take. A Reconciler takes them in its Backfill instead.
+func (ld *loads) planOrders(p Progress, siblings []Progress, fills bool) (map[string]Reload, error) {
 	if ld.needs.SharedSchema {
-		return p.Reloads, nil
+		return nil, nil
 	}
-	due, err := ld.planReloads(ld.orders, []Progress{p})
-	if err = cmp.Or(err, ld.checkResends(p, ld.resends(), due)); err != nil {
+	pl := planning{job: ld.job, orders: ld.orders, partitions: []Progress{p}, siblings: siblings}
+	due, err := pl.due()
+	if err == nil && ld.isLog() && !fills {
+		err = pl.checkReshapes(due)
+	}
+	return due, cmp.Or(err, ld.checkResends(p, ld.resends(), due))
+}
+
+// takeOrders returns the Reloads that p is to have.
+func (ld *loads) takeOrders(ctx context.Context, p Progress, siblings []Progress, fills bool) (map[string]Reload, error) {
+	due, err := ld.planOrders(p, siblings, fills)
+	if err != nil {
 		return nil, err
 	}
 	for table, r := range due {
@@ -65,21 +75,39 @@ func (ld *loads) takeOrders(ctx context.Context, w Writer, p Progress) (map[stri
 			if r.Fenced, err = ld.source.Now(ctx); err != nil {
 				return nil, Fatal(err)
 			}
-			due[table] = r
+		} else if r.Retires && ld.needsLease() {
+			at, err := agreeOnRetirement(ctx, ld.source, ld.reporter, r.Order, table)
+			if err != nil {
+				return nil, err
+			}
+			r.At = max(r.At, at) // A partition of an earlier release has no lease, and may have passed it.
 		}
+		due[table] = r
 	}
 	return laterReloads(p.Reloads, due), nil
 }
 
+// endSweeps returns the Sweeps of next. A table that p has yet to begin is loaded with the file's rules, which leaves a reload nothing to do.
+func endSweeps(p, next Progress) map[string]Sweep {
+	sweeps := map[string]Sweep{}
+	maps.Copy(sweeps, next.Sweeps)
+	for table, r := range next.Reloads {
+		if _, begun := p.Since[table]; !begun && next.Reloading(table) {
+			sweeps[table] = Sweep{Order: r.Order, Done: true}
+		}
+	}
+	return sweeps
+}
+
 // adoptSchema stores this instance's tables file as the sink's, with the loads that it calls for. A Backfiller first
 // gives the rows that it already has the file's new columns.
-func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit commitFunc) (_ Progress, err error) {
+func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, siblings []Progress, commit commitFunc) (_ Progress, err error) {
 	resend := ld.resends()
 	b, fills := w.(Backfiller)
 	if err := ld.checkResendable(p, fills); err != nil {
 		return p, err
 	}
-	reloads, err := ld.takeOrders(ctx, w, p)
+	reloads, err := ld.takeOrders(ctx, p, siblings, fills)
 	if err != nil {
 		return p, err
 	}
@@ -104,16 +132,15 @@ func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit c
 	if rc, ok := w.(Reconciler); ok {
 		reloads = rc.Reloads()
 	}
-	next.Reloads = reloads
+	if next.Reloads = reloads; !ld.needs.SharedSchema {
+		next.Sweeps = endSweeps(p, next)
+	}
 	next.Retired = slices.Concat(p.Retired, p.retiring(ld.dropping(p)...))
 	if err == nil && slices.ContainsFunc(next.Loads, func(l Load) bool { return l.Again }) && len(next.Loads) > len(p.Loads) {
 		// A load that can never be done must not be stored, since its table has no answers until it is.
 		if refusal := ld.source.checkPosition(ctx, p.Checkpoint, p.History); refusal != nil {
 			return p, Fatal(refusal)
 		}
-	}
-	if err == nil {
-		err = ld.checkAddedTables(ctx, p, next)
 	}
 	// The next connection is not told of resend, so what the destination has excused for it must be stored, even if it adds no load.
 	edits := !next.Equal(p.Schema) || next.Fingerprint != p.Fingerprint

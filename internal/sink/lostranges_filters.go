@@ -43,7 +43,7 @@ type leftovers struct {
 
 // filtersBlindly reports whether the store's previous values no longer tell which of a table's rows the destination has.
 func (j *job) filtersBlindly(p Progress, t *tables.Table) bool {
-	isMixed := j.needs.KeyOrder && p.Reloading(t.Name) && p.Reloads[t.Name].Was != ""
+	isMixed := j.needs.KeyOrder && p.changesRules(t.Name)
 	return t.Filters() && !p.HasRetired(t.Name) && (isMixed || slices.Contains(p.Outlived, t.Name))
 }
 

@@ -51,7 +51,7 @@ func (p Progress) settlesFold(l DeadLetter) bool {
 
 // keepIfLost puts back a dead letter that a replay has not found in the store, unless a later change must be the cause.
 func (d *deadLetters) keepIfLost(p Progress, l DeadLetter) {
-	if d.needs.EveryVersion || !p.mayBeLost(l) || l.awaitsFeed(p) || d.needs.Tables.Lookup([]byte(l.Key)) == nil {
+	if d.needs.EveryVersion || !p.mayBeLost(l) || l.awaitsFeed(p) || d.needs.Tables.Lookup([]byte(l.Key)) == nil || p.LeavesAlone(l.Table) {
 		return
 	}
 	l.Reason = lostLetterReason

@@ -89,6 +89,9 @@ func (s *partitions) noteSibling(partition uint32, theirs Progress) {
 	}
 }
 
+// others returns the siblings' progress, as this connection has last read it.
+func (s *partitions) others() []Progress { return slices.Collect(maps.Values(s.found)) }
+
 // noteBeginning keeps the error that checkAllPresent returns if this partition turns out to be new.
 func (s *partitions) noteBeginning(partition uint32, theirs Progress) {
 	if recorded := theirs.Version == ProgressVersion && theirs.TakenOver == nil; !recorded || partition == s.cfg.Keys.Partition.Index {

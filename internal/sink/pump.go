@@ -74,6 +74,9 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 			s.meter.note(*b.Progress)
 		}
 		changes = slices.AppendSeq(changes[:0], b.All())
+		if err := r.reloads.admit(ctx, p, b, changes); err != nil {
+			return p, err
+		}
 		cut.wrote(b, changes)
 		endsLoad := len(cut.next.Loads) < len(p.Loads)
 		// Enough is asked only at a progress, since that follows the last of a run of checkpoints.

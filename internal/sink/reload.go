@@ -58,6 +58,7 @@ type Expected struct {
 type activeReload struct {
 	Reload
 	table, was *tables.Table // The second has the earlier rules, and may be the first.
+	beyond     *tables.Table // If not nil, it takes out of a log's previous values what only the new rules withhold.
 	through    []byte
 	rows       uint64
 
@@ -82,6 +83,18 @@ func (a *activeReload) expect(key, value []byte) Expected {
 	return e
 }
 
+// previous is given a key's previous value under the earlier rules, and returns what a log is sent of that.
+func (a *activeReload) previous(w Writer, key, was []byte) []byte {
+	if a.beyond == nil || was == nil {
+		return was
+	}
+	shown := a.beyond.View(key, was)
+	if appender, ok := w.(Appender); ok {
+		appender.CountRow(client.Change{Key: key, Before: was, Value: shown})
+	}
+	return shown
+}
+
 // activate comes before a connection's first row or change.
 func (j *job) activate(p Progress) (err error) {
 	j.active = map[*tables.Table]*activeReload{}
@@ -101,6 +114,9 @@ func (j *job) activate(p Progress) (err error) {
 		if err != nil {
 			return Fatal(err)
 		}
+		if a.was != t && j.needs.Before && j.isLog() {
+			a.beyond = t.Beyond(a.was)
+		}
 		j.active[t] = a
 	}
 	return nil
@@ -111,7 +127,7 @@ func (j *job) rulesFor(c client.Change) *tables.Table {
 	t := j.needs.Tables.Lookup(c.Key)
 	switch a := j.active[t]; {
 	case a == nil:
-	case a.Retires && (c.Row || c.TS > a.At):
+	case a.Retires && c.TS > a.At:
 		return nil
 	case j.needs.KeyOrder:
 	case j.needs.SharedSchema && c.TS <= a.At, !j.needs.SharedSchema && a.isAhead(c.Key):
@@ -186,7 +202,7 @@ func (a *activeReload) dated(w Writer, e Expected) client.Change {
 func (r *runner) pumpReloads(ctx context.Context, w Writer, p Progress) (_ Progress, err error) {
 	defer r.reporter.noteReload("")
 	_, reconciles := w.(Reconciler)
-	isLog, until := !reconciles && !r.needs.KeyOrder, r.cfg.Until
+	isLog, until := r.isLog(), r.cfg.Until
 	for p.ReloadsAny() {
 		atEnd := until != nil && p.Checkpoint >= *until
 		i := slices.IndexFunc(r.needs.Tables.Tables, func(t *tables.Table) bool { return p.Reloading(t.Name) && r.active[t].isReady(p, reconciles) })
@@ -476,8 +492,8 @@ func (s *slice) changesFor(ctx context.Context, rows []Expected) (changes []clie
 	finder, finds := s.w.(RowFinder)
 	for _, e := range rows {
 		c := client.Change{TS: s.next.Checkpoint, Key: e.Key, Value: e.Is, Row: e.Is != nil, Delete: e.Is == nil}
-		if s.needs.Before {
-			c.Before = e.Was
+		if s.needs.Before && !slices.Contains(s.next.Unloaded, s.table.Name) { // The destination may never have had the row.
+			c.Before = s.previous(s.w, e.Key, e.Was)
 		}
 		if c.Row {
 			changes = append(changes, c)

@@ -2,13 +2,10 @@ package sink
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -30,7 +27,7 @@ type Reload struct {
 	Was string `json:"was,omitempty"`
 	// Loss is the Until of the loss of ranges that the table had outlived, if any. The store's rows then replace the destination's.
 	Loss client.Timestamp `json:"loss,omitempty"`
-	// At is the highest checkpoint that had been stored without the order. In a ledger, new rules and a retirement never begin before the order.
+	// At is when the order takes effect. No checkpoint above it has been stored without the order. See dateOf.
 	At client.Timestamp `json:"at"`
 	// Fenced is a time by which no instance without the order could write any more. It is only for Needs.KeyOrder.
 	Fenced client.Timestamp `json:"fenced,omitempty"`
@@ -60,8 +57,18 @@ func (p Progress) ReloadsAny() bool {
 	return len(p.Reloads) > 0 && slices.ContainsFunc(slices.Collect(maps.Keys(p.Reloads)), p.Reloading)
 }
 
-// HasRetired reports whether a table takes no more changes.
+// HasRetired reports whether a table takes no change above its Reload's At.
 func (p Progress) HasRetired(table string) bool { return p.Reloads[table].Retires }
+
+// LeavesAlone reports whether this partition has given a retired table all that it will ever get. Only a ledger may still look at it.
+func (p Progress) LeavesAlone(table string) bool {
+	return p.HasRetired(table) && p.Checkpoint >= p.Reloads[table].At && !slices.ContainsFunc(p.Loads, func(l Load) bool { return l.sends(table) })
+}
+
+// changesRules reports whether some of this partition's rows of a table still have its earlier rules.
+func (p Progress) changesRules(table string) bool {
+	return p.Reloading(table) && p.Reloads[table].Was != ""
+}
 
 // Requirements returns what a build must know to go on from s.
 func (s Schema) Requirements() []string {
@@ -117,23 +124,33 @@ func (all reloadOrders) permit(p Progress, table, settings string) bool {
 // restoreSteps follows an --until. That alone brings a destination no further if its next order needs other rules.
 const restoreSteps = `; if rules are named here, first start it with those and no --until, as "Restore a backup from before the change" in docs/sinks/reload.md describes`
 
-// planReloads returns the orders that can be taken now. It is given the progress of each partition that takes them in one step.
-func (j *job) planReloads(orders reloadOrders, partitions []Progress) (map[string]Reload, error) {
+// A planning is what decides which orders are taken.
+type planning struct {
+	*job
+	orders reloadOrders
+	// now is a timestamp from after this connection began. It lies above every period that any copy of a ledger has closed without it.
+	now client.Timestamp
+	// partitions take the orders in one step. Siblings are the sink's others, each of which takes them by itself.
+	partitions, siblings []Progress
+}
+
+// due returns the orders that can be taken now.
+func (pl planning) due() (map[string]Reload, error) {
 	var due map[string]Reload
-	for i := 0; i < len(j.needs.Tables.Tables) && len(partitions) > 0; i++ {
-		t, p := j.needs.Tables.Tables[i], partitions[0]
-		untaken := orders.untaken(p, t.Name)
+	for i := 0; i < len(pl.needs.Tables.Tables) && len(pl.partitions) > 0; i++ {
+		t, p := pl.needs.Tables.Tables[i], pl.partitions[0]
+		untaken := pl.orders.untaken(p, t.Name)
 		if i := slices.IndexFunc(untaken, func(o client.SinkReload) bool { return o.Follows > max(p.Reloads[t.Name].Order, p.OrdersFrom) }); i >= 0 {
 			return nil, Fatal(fmt.Errorf("this destination has been set back to before the order of %s for the table %s, which the cluster no longer has, so its bills would differ from those that were given; "+
 				"nothing has been changed: restore a later backup, or load a new destination", untaken[i].Follows.Time().Format(time.RFC3339), t.Name))
 		}
-		r, obstacle, err := j.planReload(t, untaken, partitions)
+		r, obstacle, err := pl.next(t, untaken)
 		if err != nil {
 			return nil, Fatal(err)
 		}
 		// No instance may pass the time of an order that has been billed, unless it has taken that order.
 		for _, o := range untaken {
-			if until := j.cfg.Until; o.At != 0 && o.Ordered != r.Order && (until == nil || *until > o.At) {
+			if until := pl.cfg.Until; o.At != 0 && o.Ordered != r.Order && (until == nil || *until > o.At) {
 				return nil, Fatal(fmt.Errorf("this destination has been set back to before the table %s was reloaded or retired at %s, and must repeat that for its bills to be the same, but %s; "+
 					"nothing has been changed: for now the sink runs only with --until %[2]s"+restoreSteps, t.Name, o.At, cmp.Or(obstacle, "an earlier order comes first")))
 			}
@@ -145,11 +162,15 @@ func (j *job) planReloads(orders reloadOrders, partitions []Progress) (map[strin
 	return due, nil
 }
 
-// planReload returns one table's next order, or why that must wait, or neither.
-func (j *job) planReload(t *tables.Table, untaken reloadOrders, partitions []Progress) (_ Reload, obstacle string, _ error) {
+// next returns one table's next order, or why that must wait, or neither.
+func (pl planning) next(t *tables.Table, untaken reloadOrders) (_ Reload, obstacle string, _ error) {
+	p := pl.partitions[0]
+	if i := slices.IndexFunc(untaken, func(o client.SinkReload) bool { return o.Retire }); i >= 0 && !pl.needs.SharedSchema {
+		o := untaken[i] // It waits for nothing, and ends any reload.
+		return Reload{Order: o.Ordered, Retires: true, At: max(p.Checkpoint, o.Ordered, o.At)}, "", nil
+	}
 	o, ordered := untaken.next()
-	p := partitions[0]
-	was, is := p.Tables[t.Name], j.needs.Schema.Tables[t.Name]
+	was, is := p.Tables[t.Name], pl.needs.Schema.Tables[t.Name]
 	switch {
 	case !ordered:
 		return Reload{}, "", nil
@@ -160,28 +181,25 @@ func (j *job) planReload(t *tables.Table, untaken reloadOrders, partitions []Pro
 		return Reload{}, "it has yet to load the table", nil
 	}
 	r := Reload{Order: o.Ordered, Prefix: Escaped(o.Prefix), Retires: o.Retire}
-	for _, p := range partitions {
+	for _, p := range pl.partitions {
 		if r.At = max(r.At, p.Checkpoint); slices.Contains(p.Outlived, t.Name) && !o.Retire {
 			r.Loss = max(r.Loss, p.LostRanges.Until)
 		}
 	}
 	if was != is {
-		if _, err := j.earlierRules(p, t, was); err != nil {
+		if _, err := pl.earlierRules(p, t, was); err != nil {
 			return r, "", err
 		}
 		r.Was = was
 	}
-	switch obstacle = j.obstacleTo(o, r, partitions); {
+	switch obstacle = pl.obstacleTo(o, r); {
 	case o.At != 0 && r.At > o.At:
 		return r, "", fmt.Errorf("the table %s was reloaded or retired at %s, and this destination has passed that time without it, so its bills would differ from those that were given; "+
 			"restore a backup from before that time or from after it, or load a new destination", t.Name, o.At)
-	case obstacle == "" && o.Fingerprint != "" && o.Fingerprint != j.needs.Tables.Secret.Fingerprint():
+	case obstacle == "" && o.Fingerprint != "" && o.Fingerprint != pl.needs.Tables.Secret.Fingerprint():
 		return r, "", tables.ErrOtherSecret
 	case obstacle == "":
-		if j.needs.EveryVersion && (r.Was != "" || r.Retires) { // A ledger that is behind bills the time before the order as it would have then.
-			r.At = max(r.At, o.Ordered)
-		}
-		r.At = cmp.Or(o.At, r.At)
+		r.At = pl.dateOf(o, r)
 		return r, "", nil
 	case r.Was != "" && o.At != 0:
 		return r, "", fmt.Errorf("this destination has been set back to before the table %s was reloaded or retired at %s, and must repeat that for its bills to be the same, but %s; "+
@@ -192,15 +210,40 @@ func (j *job) planReload(t *tables.Table, untaken reloadOrders, partitions []Pro
 	return Reload{}, obstacle, nil
 }
 
-// obstacleTo says why an order must wait, if it must.
-func (j *job) obstacleTo(o client.SinkReload, r Reload, partitions []Progress) string {
+// dateOf is given a Reload that has the highest checkpoint. A ledger may have been restored, and the copy that was lost may have
+// closed any period up to now under the earlier rules, whenever the order was given.
+func (pl planning) dateOf(o client.SinkReload, r Reload) client.Timestamp {
 	switch {
-	case o.Rules != nil && *o.Rules != tables.RulesOf(j.needs.Schema.Tables[o.Table]):
+	case o.At != 0:
+		return o.At
+	case pl.needs.EveryVersion && r.Alters():
+		return max(r.At, o.Ordered, pl.now)
+	case r.Retires:
+		return max(r.At, o.Ordered)
+	}
+	return r.At
+}
+
+// obstacleTo says why an order must wait, if it must. The first partition to take new rules judges for all. The others follow
+// it, since no earlier tables file could start the sink any more.
+func (pl planning) obstacleTo(o client.SinkReload, r Reload) string {
+	own, judged := pl.partitions[0], pl.partitions
+	_, begun := own.Since[o.Table]
+	switch {
+	case o.Rules != nil && *o.Rules != tables.RulesOf(pl.needs.Schema.Tables[o.Table]):
 		return fmt.Sprintf("the order of %s needs a tables file with the rules [%s]", o.Ordered.Time().Format(time.RFC3339), *o.Rules)
 	case o.Rules == nil && r.Was != "":
 		return fmt.Sprintf("the order of %s needs a tables file with the rules [%s]", o.Ordered.Time().Format(time.RFC3339), tables.RulesOf(r.Was))
+	case pl.needs.SharedSchema:
+	case !begun, pl.needs.KeyOrder && r.Was != "": // Nothing depends on what the destination has been sent.
+		return ""
+	case r.Was == "":
+	case !slices.ContainsFunc(pl.siblings, func(p Progress) bool { return p.Reloads[o.Table].Order >= o.Ordered }):
+		judged = slices.Concat(judged, pl.siblings)
+	case !own.changesRules(o.Table):
+		return ""
 	}
-	for _, p := range partitions {
+	for _, p := range judged {
 		switch {
 		case p.Loading:
 			return "a load is under way"
@@ -222,168 +265,39 @@ func (j *job) earlierRules(p Progress, t *tables.Table, settings string) (*table
 func (j *job) checkResends(p Progress, resend []string, due map[string]Reload) error {
 	p.Reloads = laterReloads(p.Reloads, due)
 	for _, table := range resend {
+		_, begun := p.Since[table]
 		if p.HasRetired(table) {
 			return Fatal(fmt.Errorf("the table %s has been retired, so it cannot be sent again; start the sink without --resend", table))
-		} else if j.needs.SharedSchema && p.Reloading(table) && p.Reloads[table].Alters() {
+		} else if j.needs.SharedSchema && p.Reloading(table) && p.Reloads[table].Alters() || j.isLog() && begun && p.changesRules(table) {
 			return Fatal(fmt.Errorf("the table %s is being reloaded, which mends its rows too; start the sink without --resend", table))
 		}
 	}
 	return nil
 }
 
-// mayDropRetired reports whether a table may leave the file because it has been retired.
-func (j *job) mayDropRetired(p Progress, table string) bool {
-	prefix := string(p.Prefixes[table])
-	return p.HasRetired(table) && !j.needs.EveryVersion && !slices.ContainsFunc(j.needs.Tables.Tables, func(t *tables.Table) bool {
-		return strings.HasPrefix(prefix, string(t.Prefix)) || strings.HasPrefix(string(t.Prefix), prefix)
-	})
-}
-
-// retryInterval is the time between two connections that try to take the same order.
-const retryInterval = 10 * time.Second
-
-// errOrdered ends a connection, so that the next one takes an order.
-var errOrdered = errors.New("a table is to be reloaded or retired")
-
-// A reloadWatch looks out for orders, and tells the cluster which have been carried out.
-type reloadWatch struct {
-	*job
-	feed     Feed
-	reporter *reporter
-	stored   *lastStored
-	loads    *loads
-
-	isDue atomic.Bool
-	// tried are the orders that were last found due, at triedAt. Another partition may be keeping them waiting.
-	tried   map[string]Reload
-	triedAt time.Time
-}
-
-// connecting gives the job the orders for one connection.
-func (w *reloadWatch) connecting(ctx context.Context) (err error) {
-	w.isDue.Store(false)
-	if w.orders, err = w.feed.SinkReloads(ctx, w.reporter.current(), nil); errors.Is(err, client.ErrNoSinkOrders) {
-		return nil
-	} else if errors.As(err, new(*client.RefusedError)) { // Such as a certificate for another name.
-		return Fatal(err)
-	}
-	return err
-}
-
-// mends returns the tables that this partition has been told to reload whole. If the destination has lost one, it may make it anew.
-func (w *reloadWatch) mends() (all []string) {
-	for _, o := range w.orders {
-		if !w.needs.SharedSchema && !o.Retire && len(o.Prefix) == 0 && !slices.Contains(o.FinishedBy, w.cfg.Keys.Partition.Index) {
-			all = append(all, o.Table)
-		}
-	}
-	return all
-}
-
-// plan is Session.Reloads.
-func (w *reloadWatch) plan(partitions []Progress) (map[string]Reload, error) {
-	if missing := int(w.cfg.Keys.Partition.Of) - len(partitions); missing > 0 && len(partitions) > 0 {
-		partitions = append(slices.Clip(partitions), Progress{Loading: true})
-	}
-	due, err := w.planReloads(w.orders, partitions)
-	for _, p := range partitions {
-		err = cmp.Or(err, w.checkResends(p, w.loads.resends(), due))
-	}
-	return due, err
-}
-
-// watch returns once the runner has finished, or ctx has ended.
-func (w *reloadWatch) watch(ctx context.Context, finished <-chan struct{}) {
-	for last := false; !last; {
-		select {
-		case <-time.After(attendInterval):
-		case <-finished:
-			last = true
-		case <-ctx.Done():
-			return
-		}
-		limited, cancel := context.WithTimeout(ctx, attendInterval)
-		w.look(limited)
-		cancel()
-	}
-}
-
-// look leaves any failure to the next one.
-func (w *reloadWatch) look(ctx context.Context) {
-	orders, _ := w.feed.SinkReloads(ctx, w.reporter.current(), nil)
-	p, index := w.stored.Load(), w.cfg.Keys.Partition.Index
-	if p == nil || len(orders) == 0 {
-		return
-	}
-	var done []client.SinkReload
-	for _, o := range orders {
-		if !slices.Contains(o.FinishedBy, index) && !p.Reloading(o.Table) && (o.Ordered <= p.Reloads[o.Table].Order || o.Ordered <= p.OrdersFrom) {
-			done = append(done, client.SinkReload{Ordered: o.Ordered, FinishedBy: []uint32{index}})
-		}
-	}
-	if len(done) > 0 && w.reporter.holdName(ctx) == nil {
-		_, _ = w.feed.SinkReloads(ctx, w.reporter.current(), done)
-	}
-	due, err := w.planReloads(orders, []Progress{*p})
-	isNew := !maps.EqualFunc(due, w.tried, func(a, b Reload) bool { return a.Order == b.Order })
-	if err != nil || len(due) > 0 && (isNew || time.Since(w.triedAt) >= retryInterval) {
-		w.tried, w.triedAt = due, time.Now()
-		w.isDue.Store(true)
-	}
-}
-
-// SecureReloads comes before a ledger closes a period. It returns nil only if the cluster has the time of each order
-// that shows in bills, so that a restored backup of the ledger repeats the order at that very time.
-func SecureReloads(ctx context.Context, feed Feed, cfg Config, s Schema) error {
-	var dated []client.SinkReload
-	for table, r := range s.Reloads {
-		o := client.SinkReload{Ordered: r.Order, Table: table, Prefix: []byte(r.Prefix), Retire: r.Retires, At: r.At}
-		if r.Was != "" {
-			if o.Rules = new(tables.RulesOf(s.Tables[table])); tables.HasHashes(s.Tables[table]) {
-				o.Fingerprint = s.Fingerprint
-			}
-		}
-		if r.Alters() {
-			dated = append(dated, o)
-		}
-	}
-	if len(dated) == 0 {
-		return nil
-	}
-	kept, err := feed.SinkReloads(ctx, client.SinkReport{Name: cfg.Consumer()}, dated)
-	for _, o := range dated {
-		i := slices.IndexFunc(kept, func(k client.SinkReload) bool { return k.Ordered == o.Ordered && k.At != 0 })
-		if err == nil && i < 0 {
-			return fmt.Errorf("the cluster has yet to record when the table %s was reloaded or retired", o.Table)
-		} else if err == nil && kept[i].At != o.At {
-			return Fatal(fmt.Errorf("the table %s was reloaded or retired at %s here, and at %s in another copy of this database, whose bills may have been given; restore a backup of that one", o.Table, o.At, kept[i].At))
-		}
-	}
-	return err
-}
-
-// secureLast comes before a ledger takes an order. That replaces the table's last one in the progress, and no period may have closed since.
-func (w *reloadWatch) secureLast(ctx context.Context, feed Feed, p Progress) error {
-	for table := range p.Reloads {
-		if w.needs.EveryVersion && len(w.orders.untaken(p, table)) > 0 {
-			return SecureReloads(ctx, feed, w.cfg, p.Schema)
+// checkReshapes is for a log that is sent a table again for an edit of its columns. Amid a change of rules, those rows would have the earlier ones.
+func (pl planning) checkReshapes(due map[string]Reload) error {
+	own := pl.partitions[0]
+	own.Reloads = laterReloads(own.Reloads, due)
+	for _, table := range slices.Sorted(maps.Keys(own.Since)) {
+		resends := func(p Progress) bool { return pl.schema.reshapes(p.Schema, table) }
+		changesRules := func(p Progress) bool { return p.changesRules(table) }
+		all := append(slices.Clip(pl.siblings), own)
+		if isFirst := !slices.ContainsFunc(all, func(p Progress) bool { return p.has(table) && !resends(p) }); isFirst && slices.ContainsFunc(all, changesRules) {
+			return Fatal(fmt.Errorf("the columns of the table %s cannot change until its new rules are in, since its rows would be sent again with the earlier rules; nothing has been changed: "+
+				"make the two edits one after the other, and drop a column before you omit its field", table))
 		}
 	}
 	return nil
 }
 
-// AwaitsReload reports whether no period can be closed for now. A run that ends before an order has any effect closes its own. Any other
-// leaves them until after the reload, which may have to mend the table first.
-func (p Progress) AwaitsReload(until *client.Timestamp) bool {
-	for table, r := range p.Reloads {
-		if p.Reloading(table) && (r.Was == "" || until == nil || *until == 0 || max(*until, p.Checkpoint) > r.At) {
-			return true
-		}
-	}
-	return false
-}
+// isLog reports whether the destination keeps a key's earlier rules until a reload's sweep has passed that key.
+func (j *job) isLog() bool { return !j.needs.SharedSchema && !j.needs.KeyOrder }
 
-// SinkReloads speaks for this instance, so that only the latest owner gives an order its time.
-func (a auditor) SinkReloads(ctx context.Context, _ client.SinkReport, some []client.SinkReload) ([]client.SinkReload, error) {
-	return a.Feed.SinkReloads(ctx, a.reporter.current(), some)
+// mayDropRetired reports whether a table may leave the file because it has been retired.
+func (j *job) mayDropRetired(p Progress, table string) bool {
+	prefix := string(p.Prefixes[table])
+	return p.LeavesAlone(table) && !j.needs.EveryVersion && !slices.ContainsFunc(j.needs.Tables.Tables, func(t *tables.Table) bool {
+		return strings.HasPrefix(prefix, string(t.Prefix)) || strings.HasPrefix(string(t.Prefix), prefix)
+	})
 }

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -16,8 +17,40 @@ func TestADestinationFromBeforeAForgottenOrderIsRefused(t *testing.T) {
 	}{{0, 10, true}, {39, 10, true}, {40, 10, false}, {0, 45, false}, {50, 10, false}} {
 		p := Progress{Schema: j.needs.Schema, OrdersFrom: c.begun}
 		p.Reloads, p.Sweeps = map[string]Reload{"test": {Order: c.taken}}, map[string]Sweep{"test": {Order: c.taken, Done: true}}
-		if _, err := j.planReloads(orders, []Progress{p}); (err != nil) != c.refused {
+		if _, err := (planning{job: j, orders: orders, partitions: []Progress{p}}).due(); (err != nil) != c.refused {
 			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestTheFirstPartitionToTakeNewRulesJudgesForAll(t *testing.T) {
+	const table = "rows: {prefix: row/%s}"
+	was := (&memory{tables: parse(t, fmt.Sprintf(table, ""))}).Needs().Schema
+	set := parse(t, fmt.Sprintf(table, ", omit: [value.phone]"))
+	expectSuccess(t, set.UseMaskKey("a secret of sixteen bytes"))
+	j := newJob(testConfig(), (&memory{tables: set}).Needs())
+	orders := reloadOrders{{Ordered: 50, Table: "rows", Rules: new("omit value.phone")}}
+	sound := Progress{Schema: was, Since: map[string]client.Timestamp{"rows": 1}}
+	lettered, loading, taken, reloading := sound, sound, sound, sound
+	lettered.Letters, loading.Loading = []DeadLetter{{Table: "rows"}}, true
+	taken.Reloads, reloading.Reloads = map[string]Reload{"rows": {Order: 50}}, map[string]Reload{"rows": {Order: 40, Was: "other rules"}}
+	for name, c := range map[string]struct {
+		own, sibling    Progress
+		keyOrder, takes bool
+	}{
+		"nothing in the way":              {sound, sound, false, true},
+		"a sibling has a letter":          {sound, lettered, false, false},
+		"a sibling is loading":            {sound, loading, false, false},
+		"a sibling is reloading":          {sound, reloading, false, false},
+		"a letter, after a sibling":       {lettered, taken, false, true},
+		"a load, after a sibling":         {loading, taken, false, true},
+		"an index with a letter":          {lettered, sound, true, true},
+		"an index amid a change of rules": {reloading, reloading, true, true},
+	} {
+		j.needs.KeyOrder = c.keyOrder
+		due, err := planning{job: j, orders: orders, partitions: []Progress{c.own}, siblings: []Progress{c.sibling}}.due()
+		if takes := due["rows"].Order == 50; takes != c.takes || (err == nil) != c.takes {
+			t.Errorf("%s: %v, %v", name, due, err)
 		}
 	}
 }

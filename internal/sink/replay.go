@@ -93,6 +93,9 @@ func (d *deadLetters) recall(ctx context.Context, p Progress, l DeadLetter) (c c
 		return c, false, nil
 	case table == nil:
 		return c, false, nil // Its table has been dropped, and the sink no longer reads the key.
+	case !d.needs.EveryVersion && p.LeavesAlone(table.Name):
+		d.cfg.Log.Warn("a dead letter is given up, since its table has been retired", "table", l.Table, "key", l.Key, "ts", l.TS)
+		return c, false, nil
 	case !d.needs.EveryVersion:
 		// Any value but the store's would overwrite a later version, or revive a deleted key.
 		value, found, err := d.source.lookUp(ctx, []byte(l.Key), client.Options{From: &p.Checkpoint, History: p.History})

@@ -146,6 +146,16 @@ func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) err
 	return nil
 }
 
+// reshapes reports whether a destination that cannot fill columns in must be sent a table again, to go from an earlier schema to s.
+func (s Schema) reshapes(earlier Schema, table string) bool {
+	for column, is := range s.Columns {
+		if was := earlier.Columns[column]; strings.HasPrefix(column, table+".") && (!tables.Widens(was, is) || tables.GainsSource(was, is)) {
+			return true
+		}
+	}
+	return s.Columns.Lacks(earlier.Columns, table)
+}
+
 // has reports whether there is such a TABLE, or TABLE.COLUMN.
 func (s Schema) has(name string) bool { return s.Tables[name] != "" || s.Columns[name] != "" }
 
@@ -300,7 +310,7 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 			ahead = ahead[1:]
 		}
 		pending := slices.ContainsFunc(ahead, func(l Load) bool { return l.sends(table) })
-		reshaped := len(adds) > 0 || !fills && s.Columns.Lacks(p.Columns, table)
+		reshaped := !fills && s.reshapes(p.Schema, table)
 		if reshaped && p.hasRows(table) && !p.HasRetired(table) || slices.Contains(resend, table) && !pending {
 			again.Tables, again.Adds = append(again.Tables, table), append(again.Adds, adds...)
 			again.Spare = again.Spare && !reshaped && !slices.Contains(p.Unloaded, table) && !slices.Contains(p.Unswept, table)

@@ -66,6 +66,8 @@ func (j *job) withhold(changes []client.Change, w Writer, letters *letterSet, le
 		}
 		if !j.needs.Before {
 			view.Before = nil
+		} else if a := j.active[j.needs.Tables.Lookup(c.Key)]; a != nil && t == a.was && visible {
+			view.Before = a.previous(w, c.Key, view.Before)
 		}
 		if visible {
 			shown = append(shown, view)

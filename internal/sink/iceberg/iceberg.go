@@ -142,8 +142,9 @@ func (w *writer) open(ctx context.Context) (err error) {
 		if catalogName(t.Name) == w.progressName() {
 			return sink.Fatal(fmt.Errorf("the sink keeps its progress in the table %s; give the sink or that table another name", t.Name))
 		}
-		w.tables = append(w.tables, newTable(t))
+		w.byPosition = append(w.byPosition, newTable(t))
 	}
+	w.tables = slices.Clone(w.byPosition)
 	if w.catalog, err = connect(ctx, w.cfg, w.keys); err != nil {
 		return err
 	}
@@ -160,16 +161,35 @@ func (w *writer) open(ctx context.Context) (err error) {
 	if err := w.session.Admit(w.own().Progress); err != nil {
 		return err
 	}
+	if err := w.leaveDropped(ctx); err != nil {
+		return err
+	}
 	// Even if the sink can go no further, readers then have all that it has committed.
 	if err := w.catchUp(ctx); err != nil {
 		return err
 	}
+	w.tables = slices.DeleteFunc(w.tables, func(t *table) bool { return w.own().Progress.LeavesAlone(t.Name) })
 	if w.progress != nil { // That has taken long enough for a running copy to go on.
 		if w.last, err = w.readLast(ctx); err != nil {
 			return err
 		}
 	}
 	return cmp.Or(w.session.Admit(w.own().Progress), w.checkSiblings(), w.eachTable(w.checkEdit))
+}
+
+// leaveDropped passes over the retired tables that the user has dropped. Any other may still lack the snapshot of its last changes.
+func (w *writer) leaveDropped(ctx context.Context) error {
+	for _, t := range w.byPosition {
+		if !w.own().Progress.LeavesAlone(t.Name) {
+			continue
+		}
+		if found, err := w.catalog.load(ctx, catalogName(t.Name)); err != nil {
+			return err
+		} else if found == nil || found.Metadata.UUID != w.last.UUIDs[catalogName(t.Name)] {
+			w.tables = slices.DeleteFunc(w.tables, func(other *table) bool { return other == t })
+		}
+	}
+	return nil
 }
 
 // checkEdit refuses an edit that would spoil a tag, while the tables file can still be changed back.

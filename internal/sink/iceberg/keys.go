@@ -8,7 +8,7 @@ import (
 
 // ListKeys implements sink.KeyLister.
 func (w *writer) ListKeys(ctx context.Context, of *tables.Table, visit func(key []byte)) (bool, error) {
-	t := w.tables[of.Position]
+	t := w.byPosition[of.Position]
 	if err := w.prepare(ctx, t); err != nil {
 		return false, w.judge(err)
 	}

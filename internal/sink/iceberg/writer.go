@@ -28,9 +28,10 @@ const maxStrayBytes = 16 << 20
 
 type writer struct {
 	*Destination
-	session sink.Session
-	catalog *catalog
-	tables  []*table // By position.
+	session    sink.Session
+	catalog    *catalog
+	byPosition []*table
+	tables     []*table // Those that it does not leave alone.
 
 	// These are unset until the table NAME_progress exists.
 	progress *storage
@@ -69,7 +70,7 @@ func (w *writer) Write(_ context.Context, changes []client.Change) error {
 	resending := w.own().Progress.Resending() || w.own().Progress.ReloadsAny() && !w.own().Progress.Loading
 	for i := range changes {
 		c := &changes[i]
-		t := w.tables[w.cfg.Tables.Lookup(c.Key).Position]
+		t := w.byPosition[w.cfg.Tables.Lookup(c.Key).Position]
 		if !t.Owns(c.Key) { // It is no row of this table. If one is added for it, that one's load brings it.
 			if err := w.holdStray(*c); err != nil {
 				return err
@@ -245,7 +246,7 @@ func (w *writer) commit(ctx context.Context, p sink.Progress) error {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	snapshot, runs := newSnapshotID(), make([][]run, len(w.tables))
+	snapshot, runs := newSnapshotID(), make([][]run, len(w.byPosition))
 	for _, t := range w.tables {
 		if err := w.collect(ctx, t, w.mustShedDeletes(t, p)); err != nil {
 			return err

@@ -33,10 +33,10 @@ func newProgressTopic(name string) newTopic {
 
 // readersTopics returns all that the sink writes to, but for its progress.
 func (w *writer) readersTopics() (all []newTopic) {
-	for _, name := range w.sideTopics() {
+	for _, name := range w.sideTopics(w.live) {
 		all = append(all, newTopic{name: name, partitions: 1})
 	}
-	for _, table := range w.tables.Tables {
+	for _, table := range w.live {
 		all = append(all, newTopic{name: table.Topic, partitions: w.cfg.Partitions, writers: int32(w.session.Partition.Of), needed: tableSettings})
 	}
 	return all

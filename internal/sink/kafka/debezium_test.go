@@ -52,8 +52,10 @@ u u/ {"type":"change","ts":"7","op":"put","key":"u/","value":"{\"n\":1.5}","colu
 			}
 		}
 		w := &writer{Destination: &Destination{tables: set}, format: f, stored: sink.Progress{Checkpoint: 4}}
+		w.byName = map[string]*topic{}
 		for _, table := range set.Tables {
 			w.topics = append(w.topics, &topic{name: table.Topic, table: table, maxBatchBytes: 1 << 20, sums: make([]client.Sum, 1), byKey: kgo.StickyKeyPartitioner(nil).ForTopic("")})
+			w.byName[table.Topic] = w.topics[table.Position]
 		}
 		for _, c := range []client.Change{
 			{TS: 3, Key: []byte("t/dead"), Delete: true},

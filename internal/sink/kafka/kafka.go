@@ -121,7 +121,12 @@ func (d *Destination) newWriter(s sink.Session) *writer {
 // Open implements sink.Destination.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
 	w := d.newWriter(s)
-	last, err := w.open(ctx)
+	last, err := w.open(ctx, true)
+	if err == nil && len(w.live) < len(d.tables.Without(last.LeavesAlone).Tables) { // The commit of a retired table's last changes was aborted.
+		w.Close()
+		w = d.newWriter(s)
+		last, err = w.open(ctx, false)
+	}
 	if err == nil {
 		err = w.checkTails(ctx, last)
 	}
@@ -149,7 +154,8 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	return w, w.stored, nil
 }
 
-func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
+// open passes over the topics of retired tables if it mayLeave them. It must decide that before it can read the committed progress.
+func (w *writer) open(ctx context.Context, mayLeave bool) (stored progressRecord, err error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	c, err := w.connect()
@@ -168,6 +174,7 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	if err != nil {
 		return stored, err
 	}
+	w.live = w.tables.Without(func(table string) bool { return mayLeave && latest.LeavesAlone(table) }).Tables
 	siblings, err := w.readSiblings(ctx, admin)
 	if err != nil {
 		return stored, err

@@ -12,12 +12,12 @@ import (
 var validTopic = regexp.MustCompile(`^[A-Za-z0-9._-]{1,180}$`)
 
 // sideTopics returns those that Debezium's format has beside the tables' own.
-func (d *Destination) sideTopics() []string {
+func (d *Destination) sideTopics(of []*tables.Table) []string {
 	if !d.cfg.Debezium {
 		return nil
 	}
 	names := []string{d.cfg.Name + transactionSuffix}
-	for _, table := range d.tables.Tables {
+	for _, table := range of {
 		names = append(names, table.Topic+checkpointSuffix)
 	}
 	return names
@@ -34,7 +34,7 @@ func (d *Destination) checkNames() error {
 	fold := strings.NewReplacer(".", "_").Replace
 	progress := regexp.MustCompile("^" + regexp.QuoteMeta(fold(d.cfg.Name+".progress."+d.cfg.Name+".")) + `\d+$`)
 	own, users := map[string]string{}, map[string]string{}
-	for _, name := range d.sideTopics() {
+	for _, name := range d.sideTopics(d.tables.Tables) {
 		own[fold(name)] = name
 	}
 	for _, t := range d.tables.Tables {

@@ -30,7 +30,8 @@ func (w *writer) register(ctx context.Context, all []progressRecord) error {
 			return err
 		}
 	}
-	f.schemas, f.unconfirmed, f.seen = make([]usedSchema, len(w.topics)), make([]bool, len(w.topics)), make([]time.Time, len(w.topics))
+	count := len(w.tables.Tables)
+	f.schemas, f.unconfirmed, f.seen = make([]usedSchema, count), make([]bool, count), make([]time.Time, count)
 	own := all[len(all)-1]
 	for _, t := range w.topics {
 		if !hasRecords(all, t) {

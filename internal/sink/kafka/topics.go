@@ -56,7 +56,7 @@ func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 	}
 	w.maxProgressBytes = min(limits[progress].bytes, smallBatchBytes)
 	var partitions int
-	for _, table := range w.tables.Tables {
+	for _, table := range w.live {
 		t, err := newTableTopic(table, found[table.Topic], all[table.Topic])
 		if err != nil {
 			return fmt.Errorf("describe topic %s: %w", table.Topic, err)
@@ -69,7 +69,7 @@ func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 		return sink.Fatal(fmt.Errorf("the tables' topics have %d partitions, and a sink can watch only %d for lost records; "+
 			"load new topics with fewer, or share the tables among several sinks", partitions, maxPartitions))
 	}
-	for _, name := range w.sideTopics() {
+	for _, name := range w.sideTopics(w.live) {
 		t := &topic{name: name, id: found[name].ID.String(), maxBatchBytes: min(limits[name].bytes, smallBatchBytes), ends: make([]atomic.Int64, 1)}
 		w.sides, w.byName[name], w.sideIDs[name] = append(w.sides, t), t, t.id
 	}

@@ -64,7 +64,8 @@ type writer struct {
 	*Destination
 	cluster  string // Its id.
 	session  sink.Session
-	topics   []*topic // For each table.
+	live     []*tables.Table // Those that it does not leave alone.
+	topics   []*topic        // For each of those.
 	sides    []*topic
 	byName   map[string]*topic
 	topicIDs map[string]string
@@ -179,7 +180,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 
 func (w *writer) replays(c client.Change) bool { return w.session.Replays(w.stored, w.tables, c) }
 
-func (w *writer) topicOf(key []byte) *topic { return w.topics[w.tables.Lookup(key).Position] }
+func (w *writer) topicOf(key []byte) *topic { return w.byName[w.tables.Lookup(key).Topic] }
 
 // isCheckpointKey reports whether a key of the store could pass for a checkpoint's in its topic.
 func (w *writer) isCheckpointKey(key []byte) bool {
@@ -240,8 +241,18 @@ func (w *writer) send(c client.Change, replayed bool, produce func(*kgo.Record))
 	if !e.replayed || !hasLoad(sink.Progress{Loads: ahead}, t.table.Name) { // A row that a load will send again may not be whole yet.
 		t.rows.label(c, record)
 	}
+	partition := record.Partition // The producer owns the record from here on.
 	w.format.send(t, record, e, produce)
-	return nil
+	if !c.Delete || c.Before == nil || !t.table.Filters() && !w.stored.Reloading(t.table.Name) {
+		return nil
+	}
+	// The key may have left a filter, and then no later write can erase the previous row. So compaction is given a delete without that to keep.
+	e = entry{Change: client.Change{TS: c.TS, Key: c.Key, Delete: true}, row: w.row, replayed: true}
+	if record, reason = w.encode(t, e); reason == nil {
+		record.Partition, record.Headers = partition, replayedHeaders
+		w.format.send(t, record, e, produce)
+	}
+	return reason
 }
 
 // hideAdded makes null the columns that these loads are to bring. One that is to gain a source gets the value that it has without it.
@@ -311,7 +322,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		first := !p.Unanswered(name) && (w.stored.Unanswered(name) && w.stored.Loading || slices.Contains(w.owed, name))
 		if first && hasLoad(p, name) {
 			owed = append(owed, name)
-		} else if first || !hasLoad(p, name) && !p.HasRetired(name) && p.Checkpoint > w.stored.Checkpoint {
+		} else if first || !hasLoad(p, name) && !w.stored.LeavesAlone(name) && p.Checkpoint > w.stored.Checkpoint {
 			for _, l := range p.Letters {
 				if l.Table == t.table.Name {
 					t.lacks.DeadLetters++

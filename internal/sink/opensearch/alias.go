@@ -79,8 +79,8 @@ func (d *Destination) listAliases(ctx context.Context, s sink.Session, t *tables
 // A copy that adds its own later than this fails its commit, and so never writes through them.
 func (w *writer) addAliases(ctx context.Context) (evictions []object, _ error) {
 	var additions []object
-	for i, t := range w.d.set.Tables {
-		own := w.encoder.aliases[i]
+	for _, t := range w.d.set.Tables {
+		own := w.encoder.aliases[t.Position]
 		others, found, err := w.d.listAliases(ctx, w.session, t, own)
 		if err != nil {
 			return nil, err

@@ -12,16 +12,16 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// The progress may be in the index of a table that is being dropped. It stays there, where a copy with the old file looks for it, until
-// a commit there has recorded the drop, which fences such a copy. Only then is it stored in an index of the present file too, and found there first.
+// The progress may be in the index of a table that is being dropped or retired. It stays there, where a copy with the old file looks for it, until
+// a commit there has recorded that, which fences such a copy. Only then is it stored in an index of the present file too, and found there first.
 
-// readLeftProgress looks for the progress in the sink's indexes that the file no longer names. It returns an empty record if there is none.
-func (d *Destination) readLeftProgress(ctx context.Context, s sink.Session) (latest progressRecord, at leftPlace, _ error) {
+// readLeftProgress looks for the progress in the sink's indexes that it no longer writes, which include these. It returns an empty record if there is none.
+func (d *Destination) readLeftProgress(ctx context.Context, s sink.Session, names []string) (latest progressRecord, at leftPlace, _ error) {
 	kept, err := d.listIndexesOf(ctx, s.Name)
 	if err != nil {
 		return latest, at, err
 	}
-	names := append(slices.DeleteFunc(slices.Clone(s.Schema.Dropped), isColumn), kept...) // A table's own name is the usual one for its index.
+	names = append(names, kept...) // A dropped table's own name is the usual one for its index.
 	for _, name := range names {
 		t := &tables.Table{Index: name}
 		stored, revision, err := d.readProgressIn(ctx, s, t)
@@ -34,7 +34,7 @@ func (d *Destination) readLeftProgress(ctx context.Context, s sink.Session) (lat
 			return latest, at, fmt.Errorf("look for the sink's progress in the index %s%s: %w", name, StorageSuffix, err)
 		}
 		// An earlier drop has left a record behind, which has dropped no more than this one and has lost its own table.
-		if latest.Version == 0 || len(stored.Dropped) > len(latest.Dropped) || len(stored.Dropped) == len(latest.Dropped) && stored.writesTo(t) {
+		if latest.Version == 0 || stored.departures() > latest.departures() || stored.departures() == latest.departures() && stored.writesTo(t) {
 			latest, at = stored, leftPlace{t, revision}
 		}
 	}
@@ -69,6 +69,23 @@ func (p progressRecord) writesTo(t *tables.Table) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(p.Tables)), func(settings string) bool { return strings.HasSuffix(settings, " into="+t.Index) })
 }
 
+// departures counts what has been dropped, and the tables that are left alone. It never falls.
+func (p progressRecord) departures() int {
+	count := len(p.Dropped)
+	for table := range p.Reloads {
+		if p.LeavesAlone(table) {
+			count++
+		}
+	}
+	return count
+}
+
+// staysIn reports whether the progress may be kept in an index. That of a retired table serves only if the file has no other.
+func (d *Destination) staysIn(p progressRecord, t *tables.Table) bool {
+	isRetired := slices.ContainsFunc(d.all.Tables, func(named *tables.Table) bool { return named.Index == t.Index && p.LeavesAlone(named.Name) })
+	return p.writesTo(t) && (!isRetired || len(d.all.Without(p.LeavesAlone).Tables) == 0)
+}
+
 // storeLeft is a commit's first step while the progress is in the index of a dropped table. It reports whether that was also its last.
 func (w *writer) storeLeft(ctx context.Context, record progressRecord, body []byte) (stays bool, err error) {
 	left := &w.progress.left
@@ -79,7 +96,7 @@ func (w *writer) storeLeft(ctx context.Context, record progressRecord, body []by
 	if err := w.store(ctx, alias, &left.revision, body); err != nil {
 		return false, err
 	}
-	if stays = record.writesTo(left.table); !stays {
+	if stays = w.d.staysIn(record, left.table); !stays {
 		left.table = nil
 	}
 	return stays, nil

@@ -47,9 +47,10 @@ type Config struct {
 
 // A Destination is an index and its alias for each table.
 type Destination struct {
-	set  *tables.Set
-	base string // The URL of the cluster.
-	http *http.Client
+	// set is all, without the tables that the progress left alone as the last connection was opened.
+	all, set *tables.Set
+	base     string // The URL of the cluster.
+	http     *http.Client
 	// place is base without the user and password.
 	place string
 	// token tells this copy's aliases from another's.
@@ -83,7 +84,7 @@ func New(cfg Config) (*Destination, error) {
 		transport = cfg.Secure(plain)
 	}
 	return &Destination{
-		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: keepMethod}, token: newToken(),
+		all: set, set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: keepMethod}, token: newToken(),
 		place: u.Host + strings.TrimSuffix(u.Path, "/"), keepsClusterSettings: cfg.KeepClusterSettings, columnsInPlace: cfg.ColumnsInPlace, replaces: replaces,
 	}, nil
 }
@@ -96,7 +97,7 @@ func storage(t *tables.Table) string { return "/" + url.PathEscape(t.Index+Stora
 // Needs implements sink.Destination. In key order, search stays fresh while
 // some other range holds the checkpoint back.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{Tables: d.set, Schema: sink.SchemaOf(d.set, func(t *tables.Table) string { return t.Index }), KeyOrder: true, Snapshot: len(d.replaces) > 0}
+	return sink.Needs{Tables: d.all, Schema: sink.SchemaOf(d.all, func(t *tables.Table) string { return t.Index }), KeyOrder: true, Snapshot: len(d.replaces) > 0}
 }
 
 // A revision is OpenSearch's token for compare-and-set.
@@ -146,6 +147,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err := s.Admit(stored.Progress); err != nil {
 		return nil, sink.Progress{}, err
 	}
+	d.set = d.all.Without(func(table string) bool { return stored.LeavesAlone(table) && table != at.home.Name })
 	for _, t := range d.set.Tables {
 		if stored.CellsChecked {
 			break
@@ -221,37 +223,37 @@ type place struct {
 func progressPath(s sink.Session) string { return "/_doc/" + url.PathEscape(progressPrefix+s.Slot()) }
 
 // readProgress looks in every index. The progress goes to that of the lowest
-// prefix, and stays there though a table with a lower one is added.
+// prefix, and stays there though a table with a lower one is added. It leaves the index of a table that is retired or dropped.
 func (d *Destination) readProgress(ctx context.Context, s sink.Session) (progressRecord, place, error) {
-	sorted := slices.SortedFunc(slices.Values(d.set.Tables), tables.Compare)
+	sorted := slices.SortedFunc(slices.Values(d.all.Tables), tables.Compare)
 	// An index that a dropped table had may have been given to a new one. The record that the drop left there counts only if there is no other.
 	var remnant progressRecord
-	remnantAt, first := place{home: sorted[0]}, place{home: sorted[0]}
+	remnantAt, found := place{home: sorted[0]}, map[*tables.Table]revision{}
+	names := slices.DeleteFunc(slices.Clone(s.Schema.Dropped), isColumn)
 	for _, t := range sorted {
 		stored, revision, err := d.readProgressIn(ctx, s, t)
 		if status(err) == http.StatusNotFound {
 			continue
 		}
 		at := place{home: t, revision: revision}
-		if err != nil || stored.writesTo(t) {
+		if err != nil || d.staysIn(stored, t) {
 			return stored, at, err
 		}
-		if t == first.home {
-			first = at
-		}
-		if remnant.Version == 0 || len(stored.Dropped) > len(remnant.Dropped) {
+		if found[t] = revision; stored.writesTo(t) {
+			names = append(names, t.Index)
+		} else if remnant.Version == 0 || len(stored.Dropped) > len(remnant.Dropped) {
 			remnant, remnantAt = stored, at
 		}
 	}
-	if !slices.ContainsFunc(s.Schema.Dropped, func(name string) bool { return !isColumn(name) }) {
+	if len(names) == 0 {
 		return remnant, remnantAt, nil
 	}
-	stored, left, err := d.readLeftProgress(ctx, s)
+	stored, left, err := d.readLeftProgress(ctx, s, names)
 	if err == nil && (left.table == nil || remnant.Version != 0 && left.table.Index == remnantAt.home.Index) {
 		return remnant, remnantAt, nil
 	}
-	first.left = left
-	return stored, first, err
+	home := sorted[max(0, slices.IndexFunc(sorted, func(t *tables.Table) bool { return !stored.LeavesAlone(t.Name) }))]
+	return stored, place{home, found[home], left}, err
 }
 
 func (d *Destination) readProgressIn(ctx context.Context, s sink.Session, t *tables.Table) (progressRecord, revision, error) {

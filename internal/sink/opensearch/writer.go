@@ -101,8 +101,8 @@ type writer struct {
 }
 
 func newWriter(ctx context.Context, d *Destination, s sink.Session, progress place, indexes map[string]indexState, rewriting []string) *writer {
-	w := &writer{d: d, session: s, progress: progress, indexes: indexes, rewriting: rewriting, encoder: encoder{set: d.set}}
-	for _, t := range d.set.Tables {
+	w := &writer{d: d, session: s, progress: progress, indexes: indexes, rewriting: rewriting, encoder: encoder{set: d.all}}
+	for _, t := range d.all.Tables {
 		w.encoder.aliases = append(w.encoder.aliases, aliasPrefix(s, t)+d.token)
 		w.readsBack = append(w.readsBack, indexes[t.Name].mayReroute)
 	}
@@ -245,7 +245,7 @@ type outcome struct {
 func (w *writer) sendBulk(ctx context.Context, body []byte, count int, parameters string, fields ...string) ([]outcome, error) {
 	var answer struct{ Items []struct{ Index outcome } }
 	parameters += "&filter_path=items.*.status,items.*.result,items.*.error,items.*." + strings.Join(fields, ",items.*.")
-	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true"+parameters, body, &answer); err != nil {
+	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[w.progress.home.Position])+"/_bulk?require_alias=true"+parameters, body, &answer); err != nil {
 		return nil, err
 	}
 	if len(answer.Items) != count {

@@ -32,7 +32,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 	changed := slices.DeleteFunc(slices.Clone(w.layouts), func(l *layout) bool {
 		// A table that joins the stored ones has no files, since a dropped table's name is never used again.
 		isAdded := len(w.stored.Tables) > 0 && w.stored.Tables[l.table.Name] == ""
-		return isAdded || w.uniform[l.table.Name] == l.fingerprint && !slices.Contains(w.session.Resend, l.table.Name)
+		return isAdded || w.stored.LeavesAlone(l.table.Name) || w.uniform[l.table.Name] == l.fingerprint && !slices.Contains(w.session.Resend, l.table.Name)
 	})
 	if len(changed) == 0 {
 		return nil

@@ -18,6 +18,7 @@ import (
 // It begins with the last, because a file that was written again has the size of its latest entry.
 type inventory struct {
 	begun     bool
+	last      sink.Progress    // That of the first manifest that it has checked.
 	next      uint64           // The number of the manifest to check, or zero.
 	rewritten map[string]int64 // The sizes that later manifests give, by path.
 	// skipped says that a later manifest is archived. It may have given any file another size.
@@ -88,13 +89,16 @@ func (d *Destination) checkManifest(ctx context.Context, manifest string, seen l
 	if err != nil {
 		return missing(manifest)
 	}
+	if d.inventory.last.Version == 0 {
+		d.inventory.last = m.Progress
+	}
 	latest := d.inventory.rewritten
 	for _, f := range m.Rewritten {
 		latest[f.Path] = cmp.Or(latest[f.Path], f.Bytes)
 	}
 	for _, f := range m.Files {
-		if !slices.ContainsFunc(d.layouts, func(l *layout) bool { return l.table.Name == f.Table }) {
-			continue // The table has been dropped.
+		if !slices.ContainsFunc(d.layouts, func(l *layout) bool { return l.table.Name == f.Table }) || d.inventory.last.LeavesAlone(f.Table) {
+			continue // The table has been dropped or retired.
 		}
 		switch size, found, err := seen.sizeOf(ctx, d.objects, f); {
 		case err != nil:

@@ -56,6 +56,34 @@ func (t *Table) WithRulesOf(settings string, secret Secret, hashesAsWritten bool
 	return was, nil
 }
 
+// Beyond returns a table whose View takes out of an earlier one's what t omits or masks besides, or nil if t has no such rule.
+func (t *Table) Beyond(earlier *Table) *Table {
+	if !t.Withholds() || t.withheld.root.members == nil && !t.withheld.root.onlyKept {
+		return nil
+	}
+	w := &withholding{root: *t.withheld.root.beyond(&earlier.withheld.root), texts: t.withheld.texts, secret: t.withheld.secret}
+	w.asWritten.Store(t.withheld.asWritten.Load())
+	return &Table{Name: t.Name, withheld: w}
+}
+
+// beyond keeps the fields to which an earlier rule has given the same mask, since a hash must not be hashed again.
+func (r *rule) beyond(earlier *rule) *rule {
+	if earlier == nil || r.action == omit {
+		return r
+	}
+	rest := &rule{action: r.action, onlyKept: r.onlyKept}
+	if r.action != "" && r.action == earlier.action {
+		rest.action = keep
+	}
+	if r.members != nil {
+		rest.members = map[string]*rule{}
+	}
+	for name, member := range r.members {
+		rest.members[name] = member.beyond(earlier.members[name])
+	}
+	return rest
+}
+
 // Faults returns what would stop a sink at one table's rows, or let a misspelt rule leak them.
 func (c *Check) Faults(t *Table) []string {
 	n := c.tables[t.Position]

@@ -140,6 +140,11 @@ func (s *Set) Lookup(key []byte) *Table {
 	return s.families[i][0]
 }
 
+// Without returns a Set whose Tables lack some. The others keep their Positions, and every key its table.
+func (s *Set) Without(leaves func(name string) bool) *Set {
+	return &Set{Tables: slices.DeleteFunc(slices.Clone(s.Tables), func(t *Table) bool { return leaves(t.Name) }), Secret: s.Secret, families: s.families}
+}
+
 // Owns reports whether a key is one of the table's.
 func (t *Table) Owns(key []byte) bool {
 	return bytes.HasPrefix(key, t.Prefix) && t.pattern.matches(key, t.Separator)
