@@ -31,6 +31,7 @@ func TestOpenSearchAsUsersSetItUp(t *testing.T) {
 		"AliasOfATemplateShowsNoPartOfALoad":         aliasOfATemplate,
 		"AliasesMoveOnlyOnceTheNewIndexHasCaughtUp":  replacingAnIndex,
 		"ReplacementIsCompleteAndAsPrivate":          incompleteReplacements,
+		"IndexOnTrialDoublesNoRow":                   indexOnTrial,
 		"ReplacementOutlastsTheOldName":              replacementWithoutTheOldName,
 		"ClosedIndexIsReplacedOnceItIsOpen":          replacingAClosedIndex,
 		"MistakenReplacementIsRefused":               mistakenReplacements,

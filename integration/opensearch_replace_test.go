@@ -74,3 +74,19 @@ func replacingAClosedIndex(t *testing.T, o openSearchSystem, l *lab) {
 	run("shut_v2", "--replace", "shut").expectExit(t, 0, "")
 	o.expectAliasOf(t, "shut_v2", "shut")
 }
+
+func indexOnTrial(t *testing.T, o openSearchSystem, l *lab) {
+	run := func(index, prefix string, flags ...string) {
+		o.putTemplate(t, index, `"aliases":{"freight":{}}`)
+		l.startSink(t, o, index, append(flags, "--prefix", prefix, "--until", l.now(t).String())...).expectExit(t, 0, "")
+	}
+	must(t, l.commit(t.Context(), numbered("tried/", 0, 5, 10)), l.commit(t.Context(), numbered("beside/", 0, 3, 10)))
+	run("tried", "tried/")
+	run("beside", "beside/")
+	run("v2_tried", "tried/")
+	o.expectCounts(t, "v2_tried", map[string]int{"*:*": 5})
+	o.expectCounts(t, "freight", map[string]int{"*:*": 8})
+	run("v2_tried", "tried/", "--replace", "tried")
+	o.drop(t, "tried")
+	o.expectCounts(t, "freight", map[string]int{"*:*": 8})
+}

@@ -23,6 +23,8 @@ Wider keys are refused too, since they can take in a neighbouring table's withhe
 
 **What it costs.** A replacement can no longer change the keys or lift a rule. The ways forward are a new name for searches, and a reload. If the old sink's progress has been deleted, the user must move the aliases. A closed old index now ends the sink with that advice, where it reconnected for ever.
 
+**A fifth case.** An outside test of the connectors tried the new index first, without `--replace`, as the manual offers. A copied template gave it the user's alias, which then found each row twice. An alias now stays parked while it leads to another index with the same keys of the same cluster, unless their rules differ so that neither could replace the other. The story `IndexOnTrialDoublesNoRow` shows it.
+
 **What is left.** The old sink's other indexes are found by listing mappings. A user without that right can replace only the index that has the progress.
 
 **Tests.** The stories `ReplacementIsCompleteAndAsPrivate`, `ReplacementOutlastsTheOldName` and `ClosedIndexIsReplacedOnceItIsOpen` of `TestOpenSearchAsUsersSetItUp`, and `TestARuleIsLiftedOnlyIfMoreCouldShow`.

@@ -56,6 +56,7 @@ type Destination struct {
 	// token tells this copy's aliases from another's.
 	token  string
 	fenced sync.Map // The last timeline in which each other partition was fenced.
+	twins  sync.Map // The pairs of indexes that are known to have the same rows.
 	// opened says that a connection has been made, and so the URL is right. A proxy may answer with 404 while OpenSearch restarts.
 	opened atomic.Bool
 

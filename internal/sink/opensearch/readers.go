@@ -129,7 +129,13 @@ func (d *Destination) tendAliases(ctx context.Context) error {
 			if !isUsers {
 				continue
 			}
-			if loading || awaitsOld && name != t.Index {
+			waits := loading || awaitsOld && name != t.Index
+			if !waits && name != alias {
+				if waits, err = d.twinHas(ctx, t, name); err != nil {
+					return err
+				}
+			}
+			if waits {
 				name, definition = park(t, name, definition)
 			}
 			if filtered, changed := onlyRows(definition); changed || name != alias {

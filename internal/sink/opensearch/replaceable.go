@@ -21,7 +21,7 @@ const withoutReplacing = "or leave --replace out, and give searches the new name
 
 // checkReplaceable refuses a table that may not take the place of an old one.
 func (d *Destination) checkReplaceable(ctx context.Context, s sink.Session, t, old *tables.Table) error {
-	theirs, name, err := d.readOldProgress(ctx, old)
+	theirs, name, err := d.readProgressOf(ctx, old)
 	switch {
 	case status(err) == http.StatusBadRequest:
 		return sink.Fatal(fmt.Errorf("read the progress of the index %s%s, or of another of its sink: %w; open that index if it is closed", old.Index, StorageSuffix, err))
@@ -56,8 +56,8 @@ func (d *Destination) checkReplaceable(ctx context.Context, s sink.Session, t, o
 	return nil
 }
 
-// readOldProgress returns the latest progress of the sink that keeps an index, and that index's table in it, if the progress names tables.
-func (d *Destination) readOldProgress(ctx context.Context, old *tables.Table) (latest progressRecord, table string, _ error) {
+// readProgressOf returns the latest progress of the sink that keeps an index, and that index's table in it, if the progress names tables.
+func (d *Destination) readProgressOf(ctx context.Context, old *tables.Table) (latest progressRecord, table string, _ error) {
 	m, err := d.readMapping(ctx, old)
 	if err != nil {
 		return latest, "", err
