@@ -23,7 +23,7 @@ Capture lacked two things. It may have missed the old oracle's last batches, wit
    So if a segment ends in a complete batch, its oracle has named no gap since, and has let nobody hear of a stamp that is not in it.
 2. A new oracle whose copy ends in a complete batch begins complete at its floor, and names no gap. That copy may be behind, so this is a guess. If it is wrong, capture is blind as before.
 3. Capture asks for a *bridge* when a batch does not follow its last. The new oracle answers once it has ended the old segment, with the batches that capture has missed, and with empty ones for the time between and up to its floor.
-4. A bridge spans only the epoch just before, since one in between may have named a gap and logged nothing. It never spans a timeline, and an uncertain end of the log begins one.
+4. A bridge spans only the epoch just before, since one in between may have named a gap and logged nothing. It never spans a timeline, or a log whose end is uncertain.
 
 The cost is one more small sync whenever the log goes idle, and about one sync during which a two-phase prewrite can get neither a guard nor a gap.
 Capture pulls the bridge, because only it knows what it has missed. Pushing the last second would have been 48 MB from an oracle that has just taken over.
@@ -32,6 +32,6 @@ Capture pulls the bridge, because only it knows what it has missed. Pushing the 
 
 The model of guards has both stops and the bridge. Without rule 1 or rule 4 it finds a checkpoint that passes a two-phase commit (`GapAwaitsItsRecord`, `BridgeSpansOneChange`).
 The simulation runs the real sequencer, bridge and join, and its successors often guess wrong on purpose. 600 seeds pass.
-It catches none of the three [planted bugs](planted-bugs.md#the-log-of-decisions) of the bridge in 150 seeds, though, so those rest on the model and on unit tests.
+At first it caught none of the three [planted bugs](planted-bugs.md#the-log-of-decisions) of the bridge, since a wrong bridge seldom meets a join that is ahead. It now audits each bridge against the log and the gaps, and `TestSeedsWithInquests` stops the log just before a change of oracle. That catches all three.
 
 The new seeds found a flaw in the simulation itself. When the horizon overtook a capture node's frontier, it refused a consumer that the join had already taken past the horizon. A real node serves that consumer from the stores.

@@ -336,7 +336,7 @@ The simulation caught 23 of the 33. Each of the others has a test that stages it
 ## The log of decisions
 
 These undo the rules of [the log, the join and the guards](guards.md#the-model). They were planted when they were added, against the 150 seeds of `TestSeedsWithALog`, which caught 19 of the 24.
-The log's copies on control's disks are not simulated, and have no planted bug here. The model shows that each of their rules is needed.
+Of the log's copies on control's disks, only the rule that ends a segment is simulated. The model shows that each of their rules is needed.
 
 At first the simulation caught hardly any of the log's own bugs, since a wrong answer needs several rare moments at once. So its audit now holds each stamp and verdict to its rule, and faults have questions overtake votes.
 Those faults then replaced the oracle so often that the gaps hid the guards' bugs. Half of the seeds now leave the log whole.
@@ -361,9 +361,10 @@ Those faults then replaced the oracle so often that the gaps hid the guards' bug
 | `epoch-stamps-older-start` | An epoch stamps no logged transaction that began before it (`EpochStampsOwnStarts`) | 8 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
 | `question-before-start` | An oracle answers only of a start that it has reached (`QuestionAwaitsStart`) | 11 (a verdict is false) | `TestATransactionThatHasBeenAskedAboutIsNeverStamped` |
 | `unlogged-stamp-in-batch` | A vote that is not logged is dropped while batches are complete (`UnloggedVoteNeedsGap`) | 16 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
-| `gap-named-before-logged` | An oracle names a gap only once its log's stop is durable (`GapAwaitsItsRecord`) | not in 150 | `TestAGapIsNamedOnlyOnceEverySuccessorWillFindIt` |
-| `bridge-spans-stop` | A bridge spans no batch that is not complete (`GapIsNeverBridged`) | not in 150 | `TestAGapIsNamedOnlyOnceEverySuccessorWillFindIt` |
-| `bridge-omits-batches` | A bridge has every batch that capture has missed | not in 150 | `TestABridgeSpansOnlyWhatWasComplete` |
+| `gap-named-before-logged` | An oracle names a gap only once its log's stop is durable (`GapAwaitsItsRecord`) | 22 of `TestSeedsWithInquests` (a bridge is false) | `TestAGapIsNamedOnlyOnceEverySuccessorWillFindIt` |
+| `bridge-spans-stop` | A bridge spans no batch that is not complete (`GapIsNeverBridged`) | 58 of the same (a bridge is false) | `TestAGapIsNamedOnlyOnceEverySuccessorWillFindIt` |
+| `bridge-omits-batches` | A bridge has every batch that capture has missed | 29 of the same (a bridge is false) | `TestABridgeSpansOnlyWhatWasComplete` |
+| `uncertain-end` | A segment stays open until its end is certain (`UncertainEndWaits`) | 21 of the same (an answer is false) | `TestAStampOutlastsOneLostDiskHoweverLongItsOtherHolderIsAway` |
 | `mixed-votes-stamped` | A transaction whose parts differ in being logged is dropped (`MixedVotesAreDropped`) | 100 (a stamp is false) | `TestTheTermsAndTheVotesMustAgreeOnWhetherATransactionIsLogged` |
 | `sealed-part-skips-log` | A logged part that is sealed asks the log (`SealedPartAsksLog`) | 1 (a stamp is false) | `TestASealedLoggedPartWaitsForTheLogAndThenNeedsNoOtherAnchor` |
 | `refusal-told-early` | The first anchor tells of its rollback only once it is replicated (`RefusalIsToldAfterRaft`) | not in 150 | `TestAnUnsureRefusalIsNotToldBeforeItIsReplicated` |

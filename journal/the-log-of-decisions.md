@@ -40,8 +40,8 @@ That leaves one case: a node restarts, and the oracle is lost before the node ha
 
 | Option | What happens |
 |---|---|
-| Wait for the lost node | Sealed parts, and so the checkpoint, wait for as long as it is down. Today control goes on in that case |
-| **Wait 5 s, and then begin a timeline** | Chosen. If the restarted disk was in fact old, and no store had committed one of its stamps, the consumers that took that stamp are refused. Nothing is torn or silent |
+| **Wait for the lost node** | Chosen in the end. Sealed parts, and so the checkpoint, wait for as long as it is down |
+| Wait 5 s, and then begin a timeline | Chosen at first, and [wrong](bugs/one-lost-disk-of-control-undid-delivered-commits.md), since one old disk lies inside the fault model. If the restarted disk was in fact old, and no store had committed one of its stamps, the consumers that took that stamp are refused. Nothing is torn or silent |
 
 ## A verdict that is not sure
 

@@ -43,4 +43,6 @@ type DecisionLog struct {
 	Suspended bool `json:"suspended,omitempty"`
 	// Bytes is the memory that the answering node's copy takes.
 	Bytes int `json:"bytes"`
+	// WaitsFor has the addresses of the control nodes that may have the only copy of some stamps. Those commits are in doubt until they answer.
+	WaitsFor []string `json:"waits_for,omitempty"`
 }

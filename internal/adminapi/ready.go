@@ -3,6 +3,7 @@ package adminapi
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // WhyNotReady says what keeps the ranges from being ready, or returns "" if nothing does.
@@ -28,6 +29,9 @@ func (s *Status) WhyNotReady() string {
 	}
 	if s.Restoring {
 		more += "; `rangefeed restore` or `rangefeed standby` has begun to load a backup, and has not finished"
+	}
+	if nodes := s.DecisionLog.WaitsFor; len(nodes) > 0 {
+		more += "; some commits are in doubt until the control node at " + strings.Join(nodes, " or ") + " answers the oracle: start it, on an empty directory if its own is lost"
 	}
 	if s.WritersWait != "" {
 		more += "; " + s.WritersWait

@@ -113,7 +113,7 @@ func (s *server) describeDecisionLog() adminapi.DecisionLog {
 	setting := s.oracle.DecisionLog()
 	return adminapi.DecisionLog{
 		Mode: adminapi.LogMode(setting.GetMode().Name()), Auto: !s.oracle.DecisionLogChosen(),
-		Suspended: decisions.Suspended(setting), Bytes: s.oracle.Decisions().Bytes(),
+		Suspended: decisions.Suspended(setting), Bytes: s.oracle.Decisions().Bytes(), WaitsFor: s.oracle.DecisionLogAwaits(),
 	}
 }
 

@@ -31,9 +31,8 @@ func (k *Keeper) Bridge(req *pb.BridgeRequest, stream pb.Decisions_BridgeServer)
 	if w == nil || timestamp.TS(req.Until) != w.epoch.Floor {
 		return nil
 	}
-	// If the predecessor's end is not certain, a new timeline has begun by then.
-	if !await(stream.Context(), w.recovered) {
-		return stream.Context().Err()
+	if !w.hasRecovered(stream.Context()) { // Capture takes the time for a gap.
+		return nil
 	}
 	if err := k.checkCluster(req.ClusterId); err != nil {
 		return err

@@ -145,8 +145,8 @@ func (c *Copy) firstRecord(limit uint64) uint64 {
 func (c *Copy) snapshot() *Copy { return &Copy{runs: slices.Clone(c.runs), bytes: c.bytes} }
 
 // Verdicts answers questions about transactions that can get no stamp from now on. The copy is that of the oracle of
-// an epoch, and all that it has stamped of them is durable. If one began in an earlier epoch, that one's segment must have ended.
-func (c *Copy) Verdicts(r *pb.OracleRecord, epoch uint64, names []sequence.Name) []sequence.Verdict {
+// an epoch, and all that it has stamped of them is durable. Recovered says that no other node has more of the earlier segments.
+func (c *Copy) Verdicts(r *pb.OracleRecord, epoch uint64, recovered bool, names []sequence.Name) []sequence.Verdict {
 	verdicts := make([]sequence.Verdict, len(names))
 	for i := range verdicts {
 		verdicts[i].Unsure = true // Unless a segment speaks for it.
@@ -168,6 +168,14 @@ func (c *Copy) Verdicts(r *pb.OracleRecord, epoch uint64, names []sequence.Name)
 			continue
 		}
 		run, whole := c.run(s.Id), s.Epoch == epoch || s.Ended && c.Head(s.Id) >= s.Last
+		if !whole && !recovered {
+			for i, name := range names {
+				if covers(name) {
+					verdicts[i] = sequence.Verdict{Later: true}
+				}
+			}
+			continue
+		}
 		var settled timestamp.TS
 		if len(run) > 0 && run[0].Number > 1 {
 			settled = run[0].After

@@ -71,35 +71,133 @@ func TestADeposedOracleMakesNothingDurableThatItsSuccessorHasDenied(t *testing.T
 	})
 }
 
+// doubtful leaves a stamp on the disk of the first node alone, which is down. It returns the next oracle.
+func (r *rig) doubtful(harm func(old *vfs.MemFS) *vfs.MemFS) (decision, *oracle) {
+	a, b, c := r.nodes[0], r.nodes[1], r.nodes[2]
+	first := a.claim()
+	first.commit()
+	old := b.disk.CrashClone(vfs.CrashCloneCfg{})
+	c.isolate()
+	d := first.commit()
+	a.crash()
+	b.crash()
+	b.disk = harm(old)
+	b.start()
+	c.heal()
+	return d, c.claim()
+}
+
+func oldDisk(old *vfs.MemFS) *vfs.MemFS { return old }
+func emptyDisk(*vfs.MemFS) *vfs.MemFS   { return vfs.NewCrashableMem() }
+
 func TestANodeThatHasJustStartedIsNoWitnessOfTheEndOfASegment(t *testing.T) {
-	for name, thirdReturns := range map[string]bool{"the third returns": true, "the third stays away": false} {
+	inRig(t, func(r *rig) {
+		d, next := r.doubtful(oldDisk)
+		next.commit() // New transactions do not wait.
+		r.nodes[0].start()
+		next.expect(d, d.sure())
+		if timelines := r.latest().Timelines; len(timelines) != 1 {
+			r.Fatalf("the timelines are %v", timelines)
+		}
+	})
+}
+
+func TestAStampOutlastsOneLostDiskHoweverLongItsOtherHolderIsAway(t *testing.T) {
+	for name, harm := range map[string]func(*vfs.MemFS) *vfs.MemFS{"old": oldDisk, "empty": emptyDisk} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, func(r *rig) {
-				a, b, c := r.nodes[0], r.nodes[1], r.nodes[2]
-				first := a.claim()
-				first.commit()
-				old := b.disk.CrashClone(vfs.CrashCloneCfg{})
-				c.isolate()
-				d := first.commit()
-				a.crash()
-				b.crash()
-				b.disk = old
-				b.start()
-				c.heal()
-				next := c.claim()
-				next.commit() // New transactions do not wait.
-				if thirdReturns {
-					a.start()
-					next.expect(d, d.sure())
-				} else {
-					next.expect(d, sequence.Verdict{Unsure: true})
+				d, next := r.doubtful(harm)
+				time.Sleep(time.Minute)
+				later := sequence.Verdict{Later: true}
+				if got := <-next.ask(d); got[0] != later || !slices.Equal(Awaited(r.latest()), []string{"0"}) {
+					r.Fatalf("the verdict is %+v, and the oracle waits for %q", got[0], Awaited(r.latest()))
 				}
-				if timelines := r.latest().Timelines; (len(timelines) == 1) != thirdReturns {
-					r.Fatalf("the timelines are %v", timelines)
+				// Only the parts in doubt wait, even across another change of oracle.
+				fresh := next.commit()
+				next = r.nodes[1].claim()
+				if got := <-next.ask(d, fresh); got[0] != later || got[1] != fresh.sure() {
+					r.Fatalf("the verdicts are %+v", got)
+				}
+				if r.nodes[1].keeper.Whole() {
+					r.Error("the node with the lost disk counts as sound")
+				}
+				time.Sleep(time.Minute)
+				r.nodes[0].start()
+				r.settle()
+				if got := <-next.ask(d); got[0].Commit != d.commit || Awaited(r.latest()) != nil || !r.nodes[1].keeper.Whole() {
+					r.Fatalf("the verdict is %+v, and the oracle waits for %q", got[0], Awaited(r.latest()))
 				}
 			})
 		})
 	}
+}
+
+func TestAStampOfASegmentThatHasEndedIsAwaitedToo(t *testing.T) {
+	inRig(t, func(r *rig) {
+		a, b, c := r.nodes[0], r.nodes[1], r.nodes[2]
+		c.isolate()
+		d := a.claim().commit()
+		a.claim().expect(d, d.sure())
+		a.crash()
+		b.crash()
+		b.disk = vfs.NewCrashableMem()
+		b.start()
+		c.heal()
+		next := c.claim()
+		time.Sleep(time.Minute)
+		if got := <-next.ask(d); !got[0].Later {
+			r.Fatalf("the verdict is %+v", got[0])
+		}
+		a.start()
+		if r.settle(); (<-next.ask(d))[0].Commit != d.commit {
+			r.Fatal("the stamp is lost")
+		}
+	})
+}
+
+func TestAnAwaitedNodeThatComesBackEmptyEndsTheWaitAndTheTimeline(t *testing.T) {
+	inRig(t, func(r *rig) {
+		d, next := r.doubtful(oldDisk)
+		time.Sleep(time.Minute)
+		r.nodes[0].disk = vfs.NewCrashableMem()
+		r.nodes[0].start()
+		next.expect(d, sequence.Verdict{Unsure: true})
+		if timelines := r.latest().Timelines; len(timelines) != 2 {
+			r.Fatalf("the timelines are %v", timelines)
+		}
+	})
+}
+
+func TestNobodyIsAwaitedForASegmentWithNoPartInDoubt(t *testing.T) {
+	inRig(t, func(r *rig) {
+		_, next := r.doubtful(oldDisk)
+		time.Sleep(time.Minute)
+		r.change(func(record *pb.OracleRecord) {
+			record.Timelines = timeline.Chain(record.Timelines).Raise(next.epoch.Floor, 0)
+			next.keeper.Tend(record, 0)
+		})
+		if r.settle(); Awaited(r.latest()) != nil || !r.nodes[1].keeper.Whole() {
+			r.Fatalf("the record is %v", r.latest())
+		}
+	})
+}
+
+func TestANodeCountsOnlyOnceItHasSyncedWhatItLacked(t *testing.T) {
+	inRig(t, func(r *rig) {
+		b, hung := r.nodes[1], make(chan struct{})
+		r.nodes[0].claim().commit()
+		b.crash()
+		b.disk = vfs.NewCrashableMem()
+		b.hung.Store(&hung)
+		b.start()
+		if r.settle(); b.keeper.Whole() {
+			r.Error("a power cut would leave this node without its copy, and yet it counts")
+		}
+		close(hung)
+		if r.settle(); !b.keeper.Whole() {
+			r.Error("a node that has caught up does not count")
+		}
+	})
 }
 
 func TestADamagedCopyIsReplacedAndThenCounts(t *testing.T) {

@@ -14,7 +14,7 @@
 // # Invariants
 //
 //   - A batch is durable once most nodes have synced it, each before it knew of a later epoch.
-//   - A segment ends at or after its last durable batch. Otherwise a new timeline begins first.
+//   - A segment ends at or after its last durable batch. Until that is certain it stays open, and gives no verdict.
 //   - A node that has started may have an old disk. It bears witness to the end of an earlier segment only once that
 //     segment's writer has brought it up to date, or together with all other nodes.
 //   - A copy lacks none of a segment's batches below its head, unless they are settled.
@@ -123,8 +123,10 @@
 //     longest copy of the log from the other nodes. Only verdicts on earlier transactions wait for that.
 //   - A control node restarts, even with an old, empty or damaged copy: The oracle sends it what it lacks. Until then the
 //     node does not count as up, so no permit is given for another.
-//   - The oracle is lost before that node has caught up: The new oracle waits five seconds for the lost one. It then begins
-//     a timeline, so that consumers' positions are checked against the stores.
+//   - The oracle is lost before that node has caught up: The lost one may have the only copy of some stamps, so the parts
+//     that were in doubt stay locked until it answers, and hold the checkpoint. All other transactions go on. After five
+//     seconds "rangefeed status" names the node. If its disk is lost too, start it on an empty directory. The log then
+//     ends without it, in a new timeline, so that consumers' positions are checked against the stores.
 //   - All nodes lose power: The log is read from the disks, and every delivered transaction commits.
 //   - A range has no quorum: Nothing is settled, so the log grows. At 512 MiB it is suspended: new transactions are not
 //     logged until the range is back and the log has shrunk.

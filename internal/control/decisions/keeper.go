@@ -79,6 +79,8 @@ type Keeper struct {
 	promised uint64
 	// wholeFrom is the first epoch of which this process has all that the node has ever acknowledged.
 	wholeFrom uint64
+	// wholeAt is how many records the node had taken when it last caught up. They are not safe until it has synced them.
+	wholeAt uint64
 	unwritten []Entry
 	// unwrittenBytes also counts those that are being written.
 	unwrittenBytes int
@@ -168,7 +170,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 func (k *Keeper) beWholeFrom(epoch uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.wholeFrom = min(k.wholeFrom, epoch)
+	if epoch < k.wholeFrom {
+		k.wholeFrom, k.wholeAt = epoch, k.records
+	}
 }
 
 func (k *Keeper) keepWriting(ctx context.Context) error {
@@ -236,7 +240,7 @@ func (k *Keeper) Whole() bool {
 	r := k.cfg.Record.Local()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return !slices.ContainsFunc(r.Segments, func(s *pb.LogSegment) bool {
+	return k.written >= k.wholeAt && !slices.ContainsFunc(r.Segments, func(s *pb.LogSegment) bool {
 		return s.Ended && k.synced[s.Id] < s.Last || !s.Ended && k.wholeFrom > s.Epoch
 	})
 }

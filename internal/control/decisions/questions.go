@@ -37,11 +37,9 @@ func (w *Writer) keepAnswering(ctx context.Context) {
 		for _, q := range asked {
 			names = append(names, q.names...)
 		}
-		if slices.ContainsFunc(names, earlier) && !await(ctx, w.recovered) {
-			return
-		}
+		recovered := slices.ContainsFunc(names, earlier) && w.hasRecovered(ctx)
 		copied := w.keeper.snapshot() // Before the record, which then has any timeline that explains a lack.
-		verdicts := copied.Verdicts(w.record(), w.epoch.Number, names)
+		verdicts := copied.Verdicts(w.record(), w.epoch.Number, recovered, names)
 		w.epoch.Call(func() {
 			for _, q := range asked {
 				q.then(verdicts[:len(q.names)])

@@ -90,9 +90,10 @@ func Claim(r *pb.OracleRecord, floor timestamp.TS, id uint64) {
 }
 
 // Tend goes with each new mark. It drops the segments that are settled, and keeps the size of a copy within bounds.
+// Such a segment need not have ended, since a part that it could have stamped would still hold its range below the limit.
 func Tend(r *pb.OracleRecord, bytes, maxBytes int, id uint64) {
 	settled := timeline.Chain(r.Timelines).Settled()
-	r.Segments = slices.DeleteFunc(r.Segments, func(s *pb.LogSegment) bool { return s.Ended && timestamp.TS(s.Limit) <= settled })
+	r.Segments = slices.DeleteFunc(r.Segments, func(s *pb.LogSegment) bool { return s.Limit != 0 && timestamp.TS(s.Limit) <= settled })
 	if logsNew(r) && bytes > maxBytes {
 		suspend(r)
 	} else if Suspended(r.DecisionLog) && bytes < maxBytes/2 {
@@ -126,10 +127,21 @@ type Inquest struct {
 	Heads Heads
 }
 
-// Ends returns where each earlier segment that is still open would end. Certain says that
-// every durable batch is then included, and that the oracle has all of the other segments too.
-func (q Inquest) Ends(r *pb.OracleRecord) (ends Heads, certain bool) {
-	ends, certain = Heads{}, true
+// Findings are what an inquest shows of the earlier segments.
+type Findings struct {
+	// Ends are those of the open segments whose every durable batch the oracle has.
+	Ends Heads
+	// Open says that it must hear another node before it can answer for some segment.
+	Open bool
+	// Unvouched says that one of the ends rests on nodes of which most have restarted. It is right unless two disks are lost.
+	Unvouched bool
+	// Lost says that no node has all of a segment that has ended.
+	Lost bool
+}
+
+// Findings returns what can be concluded so far.
+func (q Inquest) Findings(r *pb.OracleRecord) Findings {
+	f, all := Findings{Ends: Heads{}}, len(q.Witnesses) == q.Nodes
 	for _, s := range r.Segments {
 		whole := 0
 		for _, from := range q.Witnesses {
@@ -137,16 +149,25 @@ func (q Inquest) Ends(r *pb.OracleRecord) (ends Heads, certain bool) {
 				whole++
 			}
 		}
-		switch {
-		case s.Epoch >= q.Epoch:
-		case s.Ended:
-			certain = certain && q.Heads[s.Id] >= s.Last
+		switch vouched := 2*whole > q.Nodes; {
+		case s.Epoch >= q.Epoch, s.Ended && q.Heads[s.Id] >= s.Last:
+		case s.Ended && all:
+			f.Lost = true
+		case !s.Ended && (vouched || all): // A durable batch is on two disks. With all nodes heard, one old disk cannot hide it.
+			f.Ends[s.Id], f.Unvouched = q.Heads[s.Id], f.Unvouched || !vouched
 		default:
-			// A durable batch is on two disks. With all nodes heard, one old disk cannot hide it.
-			ends[s.Id], certain = q.Heads[s.Id], certain && (2*whole > q.Nodes || len(q.Witnesses) == q.Nodes)
+			f.Open = true
 		}
 	}
-	return ends, certain
+	return f
+}
+
+// Awaited returns the addresses of the control nodes without which the oracle cannot answer for an earlier segment.
+func Awaited(r *pb.OracleRecord) []string {
+	if r.LogAwaitsIn != r.Epoch {
+		return nil
+	}
+	return r.LogAwaits
 }
 
 // End records the ends of segments, once most nodes have synced them.

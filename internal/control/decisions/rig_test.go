@@ -260,15 +260,20 @@ func (o *oracle) ask(about ...decision) <-chan []sequence.Verdict {
 	return answer
 }
 
+// expect asks again when it is told to, as a store does.
 func (o *oracle) expect(d decision, want sequence.Verdict) {
 	o.node.Helper()
-	select {
-	case got := <-o.ask(d):
-		if got[0] != want {
-			o.node.Fatalf("the verdict on %+v is %+v, want %+v", d, got[0], want)
+	for deadline := time.After(time.Minute); ; time.Sleep(lookInterval) {
+		select {
+		case got := <-o.ask(d):
+			if got[0] == want {
+				return
+			} else if !got[0].Later {
+				o.node.Fatalf("the verdict on %+v is %+v, want %+v", d, got[0], want)
+			}
+		case <-deadline:
+			o.node.Fatalf("there is no verdict on %+v", d)
 		}
-	case <-time.After(time.Minute):
-		o.node.Fatalf("there is no verdict on %+v", d)
 	}
 }
 

@@ -48,6 +48,7 @@ type Epoch struct {
 type Writer struct {
 	keeper *Keeper
 	epoch  Epoch
+	began  time.Time
 
 	appended, durable atomic.Uint64
 	// unpublished has the entries that have been appended, and not yet published. It belongs to the sequencer's goroutine.
@@ -69,7 +70,7 @@ type Writer struct {
 // NewWriter shuts out the earlier epochs on this node, and returns the log of a new one.
 func (k *Keeper) NewWriter(e Epoch) *Writer {
 	nodes := k.cfg.Members.Size()
-	w := &Writer{keeper: k, epoch: e, recovered: make(chan struct{}), synced: make([]Heads, nodes), witnesses: make([]uint64, nodes)}
+	w := &Writer{keeper: k, epoch: e, began: time.Now(), recovered: make(chan struct{}), synced: make([]Heads, nodes), witnesses: make([]uint64, nodes)}
 	_ = k.take(e.Number) // If the epoch is over already, its rounds will show that.
 	k.beWholeFrom(e.Number)
 	own, _, _ := k.receipt(e.Number)

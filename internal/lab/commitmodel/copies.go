@@ -11,13 +11,15 @@ const controlNodes = 3
 type copyOfLog struct {
 	length uint8
 	sealed bool // It takes nothing more from the epoch's oracle.
-	// doubted says that the node has restarted, perhaps with an old disk, and has yet to catch up.
-	doubted bool
+	// doubted says that the node has restarted, and that the epoch's oracle has yet to bring it up to date.
+	// Only the model knows whether it is behind, which is to say that its disk was old and has not been made good.
+	doubted, behind bool
 }
 
 // A successor is an oracle that is ending the epoch.
 type successor struct {
 	read, copied uint8 // A bit for each node.
+	whole        uint8 // How many were not doubted when they were read.
 	end          uint8
 }
 
@@ -57,14 +59,14 @@ func (x *copies) steps(s copiesState, add func(string, copiesState)) {
 			add(nodeNames[i]+" "+what, n)
 		}
 		x.restartSteps(&s, i, move)
-		if node.doubted {
-			continue
-		}
 		if !node.sealed && node.length < s.written {
 			move("syncs a batch", func(n *copiesState, own *copyOfLog) {
 				own.length++
 				n.acked[i] = own.length
 				n.heard = max(n.heard, x.durable(n.acked))
+				for j := range n.acked { // Lower values can no longer matter, and would only multiply the states.
+					n.acked[j] = max(n.acked[j], n.heard)
+				}
 			})
 		}
 		x.successorSteps(&s, i, move)
@@ -82,31 +84,34 @@ func (x *copies) durable(acked [controlNodes]uint8) uint8 {
 }
 
 func (x *copies) restartSteps(s *copiesState, i int, move func(string, func(*copiesState, *copyOfLog))) {
-	a, b := (i+1)%controlNodes, (i+2)%controlNodes
-	switch {
-	case s.nodes[a].doubted || s.nodes[b].doubted: // One disk at a time.
-	case !s.nodes[i].doubted:
-		for length := range s.nodes[i].length * min(s.left.OldDisks, 1) {
+	node, doubts := s.nodes[i], x.follows(RestartedNodeCatchesUp)
+	if !s.nodes[0].behind && !s.nodes[1].behind && !s.nodes[2].behind { // One disk at a time.
+		for length := range node.length * min(s.left.OldDisks, 1) {
 			move("restarts with an old disk", func(n *copiesState, own *copyOfLog) {
 				n.left.OldDisks--
-				own.length, own.doubted = length, x.follows(RestartedNodeCatchesUp) // It learns of any later epoch from etcd.
+				own.length, own.doubted, own.behind = length, doubts, doubts // It learns of any later epoch from etcd.
 			})
 		}
-	default:
-		move("copies all that the oracle has written", func(n *copiesState, own *copyOfLog) {
-			if !own.sealed {
-				own.length, own.doubted = s.written, false
-			}
+	}
+	if node.doubted && !node.sealed {
+		move("copies all that the oracle has written", func(_ *copiesState, own *copyOfLog) {
+			own.length, own.doubted, own.behind = s.written, false, false
 		})
-		move("seals both others, and copies the longer", func(n *copiesState, own *copyOfLog) {
-			n.nodes[a].sealed, n.nodes[b].sealed = true, true
-			own.length, own.doubted, own.sealed = max(own.length, s.nodes[a].length, s.nodes[b].length), false, true
-		})
+	}
+	if node.behind && s.recorded && s.longest() >= s.end {
+		move("copies the log up to its recorded end", func(_ *copiesState, own *copyOfLog) { own.length, own.behind = max(own.length, s.end), false })
 	}
 }
 
+// hasRead reports whether a successor takes itself to know the end.
 func (x *copies) hasRead(next successor) bool {
-	return bits.OnesCount8(next.read) == 2 || next.read != 0 && !x.follows(SuccessorReadsTwo)
+	switch read := bits.OnesCount8(next.read); {
+	case read == controlNodes, next.whole == 2:
+		return true
+	case read == 2:
+		return !x.follows(UncertainEndWaits) // It has given up on the third.
+	}
+	return next.read != 0 && !x.follows(SuccessorReadsTwo)
 }
 
 func (x *copies) successorSteps(s *copiesState, i int, move func(string, func(*copiesState, *copyOfLog))) {
@@ -114,7 +119,9 @@ func (x *copies) successorSteps(s *copiesState, i int, move func(string, func(*c
 	case !x.hasRead(s.next) && s.next.read&bit == 0:
 		move("tells the successor its length", func(n *copiesState, own *copyOfLog) {
 			own.sealed = own.sealed || x.follows(SuccessorSeals)
-			n.next.read, n.next.end = s.next.read|bit, max(s.next.end, own.length)
+			if n.next.read, n.next.end = s.next.read|bit, max(s.next.end, own.length); !own.doubted {
+				n.next.whole++
+			}
 		})
 	case x.hasRead(s.next) && s.longest() >= s.next.end:
 		move("takes the longest tail", func(n *copiesState, own *copyOfLog) {

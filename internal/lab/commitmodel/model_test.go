@@ -140,6 +140,7 @@ var needs = map[Rule]struct {
 	SuccessorReadsTwo:           {"SuccessorReadsTwo", smallWorlds["copies"], OneDecision},
 	TailIsCopiedToTwo:           {"TailIsCopiedToTwo", smallWorlds["copies"], DecisionsLast},
 	EndIsRecorded:               {"EndIsRecorded", smallWorlds["copies"], OneDecision},
+	UncertainEndWaits:           {"UncertainEndWaits", smallWorlds["copies"], OneDecision},
 	RestartedNodeCatchesUp:      {"RestartedNodeCatchesUp", smallWorlds["copies"], DecisionsLast},
 	LockNeedsGuard:              {"LockNeedsGuard", smallWorlds["guards"], CheckpointComplete},
 	OutrunGuardBlinds:           {"OutrunGuardBlinds", smallWorlds["guards"], CheckpointComplete},

@@ -90,6 +90,7 @@ const (
 	TailIsCopiedToTwo      // Two nodes have all of it before the successor answers.
 	EndIsRecorded          // The first end that is recorded binds all later oracles.
 	RestartedNodeCatchesUp // A node that restarts counts only once it has caught up.
+	UncertainEndWaits      // With a witness that has not, the successor waits for the third node, however long that is away.
 
 	// Guards, and the join.
 

@@ -45,11 +45,15 @@ type segment struct {
 	syncedAt time.Duration
 	ended    bool // No more of its batches become durable, and the rest are gone.
 	stopped  bool // Its process has died.
-	asked    []func()
+	// lost is set if the only copy of its last batches is away. It is inDoubt while its successors know that.
+	lost    *lostDisk
+	inDoubt bool
+	asked   []func()
 
 	logging bool
 	gap     sequence.Gap
-	openGap int // Its place among the guards.
+	openGap int   // Its place among the guards.
+	gaps    []int // Those of all that it has named.
 
 	// follows is the office whose log this one goes on with, if any. Its own batches wait in unpublished until that log has ended.
 	follows     *office
@@ -58,9 +62,8 @@ type segment struct {
 
 // RunWithLog is [Run] with a log of decisions that is switched on and off, capture nodes that join it, and nodes that stall.
 func RunWithLog(seed uint64, logf func(format string, args ...any)) Result {
-	w := newWorld(seed, logf)
-	w.decisions = decisions{setting: &pb.DecisionLog{}, forgets: seed%4 == 0,
-		joined: map[timestamp.TS]bool{}, unsynced: map[timestamp.TS]bool{}, denied: map[sequence.Name]bool{}}
+	w := newLoggingWorld(seed, logf)
+	w.forgets = seed%4 == 0
 	w.startSequencing(pick(w, 0, 0, 0, 29, 400))
 	// With few two-phase writers the join is mostly ahead, and with many a store takes a guard of all keys.
 	w.twoPhaseOdds, w.maxRanges = pick(w, 2, 2, 10, 50), pick(w, 6, 6, 6, 40)
@@ -74,6 +77,12 @@ func RunWithLog(seed uint64, logf func(format string, args ...any)) Result {
 			w.startStalls()
 		}
 	}, w.direct)
+}
+
+func newLoggingWorld(seed uint64, logf func(format string, args ...any)) *world {
+	w := newWorld(seed, logf)
+	w.decisions = decisions{setting: &pb.DecisionLog{}, joined: map[timestamp.TS]bool{}, unsynced: map[timestamp.TS]bool{}, denied: map[sequence.Name]bool{}}
+	return w
 }
 
 // switchLog changes the setting. Each node hears of that in its own time.
@@ -175,7 +184,9 @@ func (o *office) beginSegment(floor timestamp.TS) {
 			kept := int(old.durable) + w.rand.IntN(len(old.batches)-int(old.durable)+1)
 			w.count("log: unsynced batches kept", kept-int(old.durable))
 			w.count("log: unsynced batches dropped", len(old.batches)-kept)
-			old.batches, old.ended = old.batches[:kept], true
+			if old.batches, old.ended = old.batches[:kept], true; old.lost != nil {
+				old.holdInquest()
+			}
 		}
 		for _, later := range w.offices {
 			later.answer()
@@ -208,7 +219,7 @@ func (o *office) End(last timestamp.TS) {
 	if o.reserved != 0 {
 		until = o.reserved.Add(sequence.MaxGuardLife)
 	}
-	o.w.guards = append(o.w.guards, loggedGuard{from: last, until: until})
+	o.w.guards, o.gaps = append(o.w.guards, loggedGuard{from: last, until: until}), append(o.gaps, o.openGap)
 }
 
 func (o *office) Append(b *sequence.Batch) uint64 {
@@ -267,10 +278,11 @@ func (o *office) publish() {
 
 // bridge returns what a capture node gets when it asks for the batches between two timestamps.
 func (o *office) bridge(after, until timestamp.TS) []*sequence.Batch {
-	if o.follows == nil || until != o.floor || after >= until {
+	if o.follows == nil || o.follows.inDoubt || until != o.floor || after >= until {
 		return nil
 	}
 	bridge := sequence.Bridge(o.follows.batches, 0, after, until)
+	o.follows.auditBridge(bridge, after)
 	o.w.count("log: changes of oracle bridged", min(len(bridge), 1))
 	for _, b := range bridge {
 		if !b.Empty() {
@@ -286,6 +298,10 @@ func (o *office) Ask(names []sequence.Name, then func([]sequence.Verdict)) {
 		verdicts := make([]sequence.Verdict, len(names))
 		for i, name := range names {
 			v := &verdicts[i]
+			if v.Later = o.epochOf(name.Start).inDoubt; v.Later {
+				w.count("log: verdicts put off", 1)
+				continue
+			}
 			for _, b := range o.epochOf(name.Start).batches {
 				b.Find(name.Start, name.Start, func(n sequence.Name) bool { return n == name }, func(_ sequence.Name, stamp timestamp.TS) { v.Commit = stamp })
 			}
