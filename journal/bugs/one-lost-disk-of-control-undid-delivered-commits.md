@@ -20,3 +20,5 @@ We had [chosen this](../the-log-of-decisions.md) for its availability, and overl
 
 **Tests.** `TestAStampOutlastsOneLostDiskHoweverLongItsOtherHolderIsAway`, and the four tests after it. The model has the rule `UncertainEndWaits`. `TestSeedsWithInquests` runs the real rule with real stores and the real join, and catches the planted bug `uncertain-end`.
 `TestANodeThatHasJustStartedIsNoWitnessOfTheEndOfASegment` had a case that demanded the wrong verdict, which the first of those tests replaces.
+
+The new faults failed seeds 131 and 135 with "a guard is false", and that was the audit's mistake. An oracle had logged a stamp in the batch that stops its log, and was lost before it named the gap. The audit knew only of named gaps, but capture is blind wherever no complete batch covers the time. The audit now knows of such stamps, and demands that no bridge spans them.

@@ -28,6 +28,9 @@ type decisions struct {
 	guards   []loggedGuard
 	joined   map[timestamp.TS]bool // The stamps in complete batches.
 	unsynced map[timestamp.TS]bool
+	// stopping has the stamps of batches that are not complete, and whose gap is yet to be named. Capture is blind there
+	// even if the oracle is lost before it names the gap, since no bridge spans such a batch.
+	stopping map[timestamp.TS]bool
 	denied   map[sequence.Name]bool // By a verdict that was sure.
 }
 
@@ -81,7 +84,8 @@ func RunWithLog(seed uint64, logf func(format string, args ...any)) Result {
 
 func newLoggingWorld(seed uint64, logf func(format string, args ...any)) *world {
 	w := newWorld(seed, logf)
-	w.decisions = decisions{setting: &pb.DecisionLog{}, joined: map[timestamp.TS]bool{}, unsynced: map[timestamp.TS]bool{}, denied: map[sequence.Name]bool{}}
+	w.decisions = decisions{setting: &pb.DecisionLog{},
+		joined: map[timestamp.TS]bool{}, unsynced: map[timestamp.TS]bool{}, stopping: map[timestamp.TS]bool{}, denied: map[sequence.Name]bool{}}
 	return w
 }
 
@@ -229,7 +233,7 @@ func (o *office) Append(b *sequence.Batch) uint64 {
 		w.count(map[bool]string{false: "log: guards of a range", true: "log: guards of all keys"}[len(g.Span.Start)+len(g.Span.End) == 0 && len(w.control.ranges()) > 1], 1)
 	}
 	for stamp := range b.Stamps() {
-		w.joined[stamp], w.unsynced[stamp] = b.Complete, true
+		w.joined[stamp], w.unsynced[stamp], w.stopping[stamp] = b.Complete, true, !b.Complete && o.logging
 	}
 	b.Find(0, timestamp.Max, func(sequence.Name) bool { return true }, func(name sequence.Name, stamp timestamp.TS) {
 		if w.stamps[name.Start] = stamp; w.denied[name] && !o.ended {
@@ -397,7 +401,7 @@ func (w *world) latestGap() sequence.Gap {
 
 // auditGuard demands that a guard or a gap holds capture below a version which a store had yet to see when it made a promise.
 func (p *promise) auditGuard(w *world, key []byte, version timestamp.TS) {
-	if w.setting == nil || p.through <= p.unguarded || w.joined[version] {
+	if w.setting == nil || p.through <= p.unguarded || w.joined[version] || w.stopping[version] {
 		return
 	}
 	for _, g := range slices.Backward(w.guards) {

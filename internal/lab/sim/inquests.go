@@ -83,13 +83,17 @@ func (w *world) replaceAfterStop(m *machine) func() {
 	return nil
 }
 
-// auditBridge demands that a bridge from this office's log has each of its stamps, and spans no gap that it has named.
+// auditBridge demands that a bridge from this office's log has each of its stamps, and spans no stop of that log.
 func (o *office) auditBridge(bridge []*sequence.Batch, after timestamp.TS) {
 	if len(bridge) == 0 {
 		return
 	}
 	for _, b := range o.batches {
-		if b.Fence > after && !b.Empty() && !slices.Contains(bridge, b) {
+		switch {
+		case b.Fence <= after:
+		case !b.Complete:
+			object("a bridge is false: it leads on from %d, and spans the batch up to %d, which is not complete", after, b.Fence)
+		case !b.Empty() && !slices.Contains(bridge, b):
 			object("a bridge is false: it leads on from %d, and lacks the batch up to %d", after, b.Fence)
 		}
 	}
