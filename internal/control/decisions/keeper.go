@@ -80,7 +80,7 @@ type Keeper struct {
 	// wholeFrom is the first epoch of which this process has all that the node has ever acknowledged.
 	wholeFrom uint64
 	// wholeAt is how many records the node had taken when it last caught up. They are not safe until it has synced them.
-	wholeAt uint64
+	wholeAt   uint64
 	unwritten []Entry
 	// unwrittenBytes also counts those that are being written.
 	unwrittenBytes int

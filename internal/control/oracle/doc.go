@@ -39,6 +39,9 @@
 // and no disk. A confirmation counts only if it names the expected member of etcd, so a wrong or shared --advertise confirms
 // nothing.
 //
+// While the mark cannot be raised, timestamps stand still just below it. Once that is 900 ms behind the clock, requests wait
+// for the next mark, or for another oracle. So nothing commits while each write of a mark takes over 1.8 s.
+//
 // Any node forwards a request to the oracle. Stores and capture nodes ask all three as soon as an answer is 40 ms late, and
 // stores' requests do not queue behind clients'.
 //

@@ -15,7 +15,7 @@ const (
 	// neededPatience is how long the others wait for a holder that is needed, and that one for their answers.
 	neededPatience = 3 * time.Second
 	// maxRaiseTime is how long such a holder tries to write one mark, while its rounds are confirmed. Commits go on
-	// meanwhile, with timestamps from the headroom. It cannot wait for ever, since its peers may hear each other after all.
+	// meanwhile for up to maxLag, and then wait. It cannot wait for ever, since its peers may hear each other after all.
 	maxRaiseTime = 4 * raiseTimeout
 )
 

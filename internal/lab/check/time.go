@@ -34,9 +34,16 @@ func (r ratchet) before(at time.Duration) history.TS {
 	return 0
 }
 
+const (
+	logicalBits = 18
+	// With right clocks, a timestamp is at most maxLag before its call, and maxLead after its return.
+	maxLag, maxLead = time.Second, 1100 * time.Millisecond
+)
+
 // timestampsRealTime is promise 11: a timestamp is above all that its process
 // knew of before asking, and is handed out once. Checkpoints count as known.
 // They carry order from one machine to another without any clock.
+// Where the clocks were right, it is also close to their time.
 func timestampsRealTime(w *world, r *Result) {
 	issued := map[history.TS]bool{}
 	for _, h := range w.histories {
@@ -71,7 +78,9 @@ func timestampsRealTime(w *world, r *Result) {
 			default:
 				r.explain("%s asked at %.3fs, knowing of %d, and was given %d", h.Process, s.Call.Seconds(), floor, s.TS)
 			}
-			issued[s.TS] = true
+			if issued[s.TS] = true; !h.Epoch.IsZero() {
+				expectTimely(h, s, r)
+			}
 		}
 		for _, c := range h.Conns {
 			fresh := c.Accepted && c.Resume == 0 && c.Consumer == ""
@@ -79,6 +88,13 @@ func timestampsRealTime(w *world, r *Result) {
 				r.explain("%s/%s asked for a feed from now, knowing of %d, and got one from %d", h.Process, c.Lineage, floor, c.From)
 			}
 		}
+	}
+}
+
+func expectTimely(h *history.History, s history.Stamp, r *Result) {
+	at := time.UnixMilli(int64(s.TS >> logicalBits)).Sub(h.Epoch)
+	if !r.expect(at >= s.Call-maxLag && at <= s.Return+maxLead) {
+		r.explain("%s asked between %.3fs and %.3fs, and was given %d, which is at %.3fs", h.Process, s.Call.Seconds(), s.Return.Seconds(), s.TS, at.Seconds())
 	}
 }
 
@@ -214,7 +230,6 @@ func (w *world) horizonTooHigh(h *history.History, s shownHorizon) string {
 			now = later.Now
 		}
 	}
-	const logicalBits = 18
 	age := time.Duration(int64(now>>logicalBits)-int64(s.TS>>logicalBits)) * time.Millisecond
 	if s.TS != 0 && now != 0 && age < h.Retention {
 		return fmt.Sprintf("only %s before now with a retention of %s, and nobody forced it", age, h.Retention)

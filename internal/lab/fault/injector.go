@@ -48,7 +48,7 @@ var kinds = []kind{
 	{"wiped-disk", false, (*turn).wipedDisk},
 	{"old-disk", false, (*turn).oldDisk},
 	{"corrupt-disk", false, (*turn).corruptDisk},
-	{"clock-skew", false, (*turn).clockSkew},
+	{ClockSkew, false, (*turn).clockSkew},
 	{StuckDisk, false, (*turn).stuckDisk},
 	{RackLoss, false, (*turn).rackLoss},
 	{ZoneLoss, true, (*turn).zoneLoss},

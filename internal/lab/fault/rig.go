@@ -119,6 +119,9 @@ func (r *Rig) canTellDiallers() error {
 	return nil
 }
 
+// ClockSkew is the fault that sets clocks wrong.
+const ClockSkew = "clock-skew"
+
 // ShiftClocks sets every node's wall clock forward by the same time, for good.
 func (r *Rig) ShiftClocks(by time.Duration) (err error) {
 	for _, v := range r.victims {

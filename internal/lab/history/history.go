@@ -26,7 +26,9 @@ type History struct {
 	Process string
 	// Retention is the cluster's --gc-ttl, or zero if it is not known.
 	Retention time.Duration `json:",omitzero"`
-	Banks     []Bank        `json:",omitzero"`
+	// Epoch is the true time at which the history's clock read zero. It is set only if the cluster's clocks are known to have been right.
+	Epoch time.Time `json:",omitzero"`
+	Banks []Bank    `json:",omitzero"`
 
 	Txns        []Txn        `json:"-"`
 	Reads       []Read       `json:"-"`

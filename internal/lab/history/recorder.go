@@ -21,6 +21,9 @@ func NewRecorder(process string) *Recorder {
 // Now reads the history's clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.epoch) }
 
+// TrustClocks records that the cluster has had this machine's clock throughout.
+func (r *Recorder) TrustClocks() { r.Update(func(h *History) { h.Epoch = r.epoch }) }
+
 // Since returns the interval from call until now.
 func (r *Recorder) Since(call time.Duration) Interval { return Interval{call, r.Now()} }
 

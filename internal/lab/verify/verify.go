@@ -263,6 +263,9 @@ func record(ctx context.Context, cfg Config, dir string) ([]*history.History, []
 		backups.stop()
 	}
 	w.Close()
+	if !slices.ContainsFunc(w.History().Faults, func(f history.Fault) bool { return f.Kind == fault.ClockSkew }) {
+		w.TrustClocks()
+	}
 	return append([]*history.History{w.History()}, restored...), usage, err
 }
 
