@@ -49,6 +49,11 @@ func TestPromisesHold(t *testing.T) {
 			c.Stores, c.Zones, c.Duration, c.Faults = 7, 3, 40*time.Second, []string{fault.ZoneLoss, "reshape"}
 		}},
 		{"log of decisions", func(c *verify.Config) { c.DecisionLog, c.Duration = verify.Switching, 20*time.Second }},
+		{"log on, with four faults at a time", func(c *verify.Config) { c.DecisionLog, c.Overlap, c.Duration = "on", 4, 30*time.Second }},
+		{"log on, with bad disks and lost oracles", func(c *verify.Config) {
+			only("wiped-disk", "old-disk", "corrupt-disk", "stuck-disk", "cut-oracle", "pause")(c)
+			c.DecisionLog, c.Duration = "on", 30*time.Second
+		}},
 	} {
 		cfg := verify.Defaults()
 		cfg.Seed, cfg.Patience, cfg.Binary = uint64(100+i), 2*time.Minute, clustertest.Binary(t)
