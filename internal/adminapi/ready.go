@@ -41,3 +41,23 @@ func (s *Status) WhyNotReady() string {
 	}
 	return fmt.Sprintf("%d leaderless, %d under-replicated%s", s.Leaderless, s.UnderReplicated, more)
 }
+
+// DescribeRacks returns "" unless so few racks are up that the loss of one more could stop the feed.
+func (s *Status) DescribeRacks() string {
+	if s.Ranges == 0 || s.Racks >= 3 {
+		return ""
+	}
+	return fmt.Sprintf("ONLY %d UP: replicas must share racks, and the loss of one more can stop the feed", s.Racks)
+}
+
+// DownControls describes each control node that does not count as up.
+func (s *Status) DownControls() (down []string) {
+	for _, c := range s.Controls {
+		if c.Why != "" {
+			down = append(down, fmt.Sprintf("%s (%s)", c.Address, c.Why))
+		} else if !c.Up {
+			down = append(down, c.Address)
+		}
+	}
+	return down
+}

@@ -74,7 +74,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(quorum, is[s.serving() == nil && s.quorum.HasLeader()])
 
 		census := s.census()
-		gauge(ready, is[census.Ready && s.readyAtOnce()])
+		gauge(ready, is[census.Ready && s.quorum.HasLeader() && s.readyAtOnce()])
 		gauge(ranges, float64(census.Ranges))
 		if s.serving() == nil { // Alerts take the least of all nodes, and one that waits knows of no range.
 			gauge(sharing, float64(census.SharingRacks))

@@ -55,10 +55,11 @@ func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
 	p.describe(r.Status, captures, p.horizon.Local())
 	if stretches > 0 {
 		p.describeVersions(r.Status, captures)
-		p.describeZones(r.Status, p.heardControls())
+		r.Controls = p.heardControls()
+		p.describeZones(r.Status, r.Controls)
 	}
 	if !hasOracle {
-		r.Oracle = ""
+		r.Oracle, r.Ready = "", false
 	}
 	if !p.quorum.HasLeader() {
 		r.Waiting = p.quorum.Waiting()

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/permits"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
@@ -92,7 +94,11 @@ func (s *server) describeZones(status *adminapi.Status, controls []adminapi.Cont
 		}
 	}
 	down, _ := placement.DownZones(stores)
-	awaited := placement.AwaitedZones(stores, s.orders.Local())
+	awaited, nodes := placement.AwaitedZones(stores, s.orders.Local()), s.reportedNodes()
+	fit := slices.Clone(status.Captures)
+	for i, c := range fit {
+		fit[i].Up = slices.ContainsFunc(nodes, func(n permits.Node) bool { return n.Role == permits.Capture && n.Address == c.Address && n.Unfit == "" })
+	}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		zone := adminapi.Zone{Name: name, Down: slices.Contains(down, name), Awaited: slices.Contains(awaited, name)}
 		for _, store := range status.Stores {
@@ -102,7 +108,7 @@ func (s *server) describeZones(status *adminapi.Status, controls []adminapi.Cont
 				}
 			}
 		}
-		risks := []string{s.riskToRanges(name, status.Stores), riskToControl(name, controls, s.quorum.Size()), riskToFeed(name, status.Captures)}
+		risks := []string{s.riskToRanges(name, nodes), riskToControl(name, controls, s.quorum.Size()), riskToFeed(name, fit)}
 		zone.Risks = slices.DeleteFunc(risks, func(risk string) bool { return risk == "" })
 		zone.LossSurvived = len(zone.Risks) == 0
 		status.Zones = append(status.Zones, zone)
@@ -112,16 +118,26 @@ func (s *server) describeZones(status *adminapi.Status, controls []adminapi.Cont
 // outside reports whether a node's zone is known to be another than the one that is lost.
 func outside(zone, lost string) bool { return zone != "" && zone != lost }
 
-// riskToRanges does not count on a store any of whose replicas is far behind or has yet to rejoin, since control does not know which.
-func (s *server) riskToRanges(lost string, stores []adminapi.Store) (risk string) {
-	stays := map[uint64]bool{}
-	for _, store := range stores {
-		stays[store.ID] = (store.Up || store.CutOff) && outside(store.Zone, lost) && store.ToCopy == 0 && len(store.WaitsFor) == 0
+// riskToRanges does not count on a store that is unfit for any of its replicas, since control does not know for which.
+func (s *server) riskToRanges(lost string, nodes []permits.Node) (risk string) {
+	stays, hasRoom, example := map[uint64]bool{}, map[uint64]bool{}, ""
+	for _, n := range nodes {
+		if n.Role == permits.Store && outside(n.Zone, lost) {
+			stays[n.Store], hasRoom[n.Store] = n.Unfit == "", n.Unfit == "" && !n.Full
+			if why, _, _ := strings.Cut(n.Unfit, ":"); why != "" && example == "" {
+				example = fmt.Sprintf(" (store %d %s)", n.Store, why)
+			}
+		}
 	}
 	s.live.Directory(func(d *directory.Directory) {
-		if n := d.CountVoters(func(a, b uint64) bool { return !stays[a] && !stays[b] }); n > 0 {
-			risk = fmt.Sprintf("up to %d ranges have no quorum in other zones that is up and has caught up", n)
-		} else if d.Holes() > 0 && d.Len() > 0 {
+		lacking := func(has map[uint64]bool) int {
+			return d.CountVoters(func(a, b uint64) bool { return !has[a] && !has[b] })
+		}
+		if n := lacking(stays); n > 0 {
+			risk = fmt.Sprintf("up to %d ranges have no quorum in other zones that is up and has caught up%s", n, example)
+		} else if n := lacking(hasRoom); n > 0 {
+			risk = fmt.Sprintf("%d ranges would refuse new values, because stores in other zones are full", n)
+		} else if d.Holes() > 0 || d.Len() == 0 {
 			risk = "the replicas of some keys are not known"
 		}
 	})
@@ -146,7 +162,7 @@ func riskToControl(lost string, controls []adminapi.Control, size int) string {
 	return fmt.Sprintf("only %d of %d control nodes are up in other zones", left, size)
 }
 
-// riskToFeed finds none in a cluster that has no capture node.
+// riskToFeed takes the capture nodes that are fit as those that are up. It finds no risk in a cluster that has no capture node.
 func riskToFeed(lost string, captures []adminapi.Capture) string {
 	wholeWithout := func(zones ...string) bool {
 		_, whole := adminapi.MissingShards(slices.DeleteFunc(slices.Clone(captures), func(c adminapi.Capture) bool { return slices.Contains(zones, c.Zone) }))
@@ -158,5 +174,5 @@ func riskToFeed(lost string, captures []adminapi.Capture) string {
 	if wholeWithout(lost) {
 		return "some capture nodes have no --zone, and may be in this one"
 	}
-	return "some keys have no capture node that is up in another zone"
+	return "some keys have no capture node in another zone that is up and keeps pace"
 }

@@ -13,6 +13,9 @@ const blameLinkAfter = downAfter + time.Second
 // A silence is a node, and then a store that it does not hear although both are running.
 type silence = [2]adminapi.End
 
+// CaptureEnd names a capture node as the end of a link.
+func CaptureEnd(address string) adminapi.End { return adminapi.End{Name: "capture node " + address} }
+
 // noteSilencesLocked brings the silences, and when each began, up to date.
 func (s *State) noteSilencesLocked(now time.Time) {
 	silences := map[silence]time.Time{}
@@ -34,7 +37,7 @@ func (s *State) noteSilencesLocked(now time.Time) {
 	for address, c := range s.captures {
 		for id := range s.stores {
 			if _, heard := slices.BinarySearch(c.HeardStores, id); c.Up && !heard {
-				note(adminapi.End{Name: "capture node " + address}, id)
+				note(CaptureEnd(address), id)
 			}
 		}
 	}

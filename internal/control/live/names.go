@@ -40,6 +40,19 @@ func (s *State) Names(stranded ...*pb.Range) (names []*pb.RangeName) {
 	return names
 }
 
+// Unled returns the ranges that followers say have no leader, and of whose keys no leader has told, in key order.
+// Like Names, they are only to be shown.
+func (s *State) Unled() []*pb.Range {
+	ranges, _ := s.leaderless()
+	return latest(slices.DeleteFunc(ranges, func(r *pb.Range) bool {
+		if !wellFormed(r) {
+			return true
+		}
+		known, _ := s.List(r.Span(), 1)
+		return len(known) > 0
+	}))
+}
+
 // Leader returns the store that is heard to lead a key's range with a quorum, or 0, and how far the key is resolved.
 func (s *State) Leader(key []byte) (store uint64, resolved timestamp.TS) {
 	var st frontier.Status

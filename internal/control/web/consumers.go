@@ -29,7 +29,7 @@ type consumer struct {
 	Tone string `json:"tone,omitempty"`
 
 	resume timestamp.TS
-	trails bool // One of its feeds is behind its capture node, not just waiting with it.
+	trails bool // One of its feeds is behind its capture node, not just waiting with it, or its acknowledgement is overdue.
 }
 
 type consumerID struct{ name, address string }
@@ -55,8 +55,9 @@ func (r Reading) consumers() map[consumerID]consumer {
 	for _, hold := range r.Consumers {
 		id := consumerID{name: hold.Name}
 		c := all[id]
-		if c.Feeds == 0 {
-			c.LagMs = r.lag(hold.Checkpoint, 0).Milliseconds()
+		// A feed's checkpoint is only what was sent. A consumer that hangs has acknowledged nothing of that.
+		if overdue := overdueTone(hold.OverdueSeconds, hold.IntervalSeconds) != "good"; c.Feeds == 0 || overdue {
+			c.LagMs, c.trails = max(c.LagMs, r.lag(hold.Checkpoint, 0).Milliseconds()), c.trails || overdue
 		}
 		c.resume, c.HoldMs = hold.Checkpoint, millis(hold.Expires.Sub(r.Now))
 		if hold.Sink != "" {

@@ -63,7 +63,10 @@ func (r Reading) sinks() []sink {
 	for _, s := range r.Sinks {
 		line := sink{
 			Name: s.Name, Kind: s.Kind, Host: s.Host, State: s.State, Activity: s.Activity, Tone: stateTone(s), Error: s.Error, DeadLetters: s.DeadLetters,
-			LagTone: overdueTone(s.OverdueSeconds, s.IntervalSeconds), IntervalMs: int64(s.IntervalSeconds * 1000), ChangesPerSecond: s.ChangesPerSecond,
+			LagTone: overdueTone(s.OverdueSeconds, s.IntervalSeconds), IntervalMs: int64(s.IntervalSeconds * 1000),
+		}
+		if s.State == pb.SinkRunning || s.State == pb.SinkLoading { // Any other's rate is old.
+			line.ChangesPerSecond = s.ChangesPerSecond
 		}
 		if s.Checkpoint != 0 {
 			line.LagMs = millis(r.lag(s.Checkpoint, 0))

@@ -25,20 +25,31 @@ type verdict struct {
 
 func (r Reading) judge() verdict {
 	v := r.judgeCheckpoint()
-	warn := func(sentence string) {
-		if v.Detail = sentence + " " + v.Detail; v.Tone == "good" {
-			v.Tone = "slow"
-		}
+	if r.Oracle == "" { // All else that this node knows may be old.
+		return v
+	}
+	var warnings []string
+	if links := r.DescribeLinks(); links != "" {
+		warnings = append(warnings, "The network is broken "+links+".")
+	}
+	if down := r.DownControls(); len(down) > 0 {
+		warnings = append(warnings, fmt.Sprintf("Control node %s is down, so restart no other.", strings.Join(down, " and ")))
+	}
+	if r.UnderReplicated > 0 {
+		warnings = append(warnings, fmt.Sprintf("A store is down, so %d ranges are short of a replica, and the loss of one more can stop the feed.", r.UnderReplicated))
+	}
+	if sentence := r.warnOfZones(); sentence != "" {
+		warnings = append(warnings, sentence)
+	}
+	if nodes := r.DecisionLog.WaitsFor; len(nodes) > 0 {
+		warnings = append(warnings, fmt.Sprintf("Some commits are in doubt until control node %s answers the oracle.", strings.Join(nodes, " or ")))
 	}
 	if all := r.Standouts(); len(all) > 0 && v.Tone == "good" {
 		v.Headline = fmt.Sprintf("The checkpoint is moving, but store %d is slower than the others.", all[0].Store)
-		warn("The card below says how.")
+		warnings = append(warnings, "The card below says how.")
 	}
-	if sentence := r.warnOfZones(); sentence != "" {
-		warn(sentence)
-	}
-	if links := r.DescribeLinks(); links != "" {
-		warn("The network is broken " + links + ".")
+	if v.Detail = strings.Join(append(warnings, v.Detail), " "); len(warnings) > 0 && v.Tone == "good" {
+		v.Tone = "slow"
 	}
 	return v
 }
@@ -134,12 +145,17 @@ func (r Reading) judgeSinks() (worst verdict) {
 		}
 	}
 	for _, s := range r.Sinks {
-		switch {
-		case s.InTrouble():
+		if s.InTrouble() {
 			consider(stateTone(s), fmt.Sprintf("Sink %s is not copying.", s.Name))
-		case s.State == pb.SinkStopped:
-			consider("slow", fmt.Sprintf("Sink %s is stopped.", s.Name))
-		default:
+		}
+	}
+	if worst.Tone != "" {
+		return worst
+	}
+	for _, s := range r.Sinks {
+		if s.State == pb.SinkStopped || s.State == pb.SinkPaused {
+			consider("slow", fmt.Sprintf("Sink %s is %s.", s.Name, s.State))
+		} else {
 			consider(overdueTone(s.OverdueSeconds, s.IntervalSeconds), fmt.Sprintf("Sink %s is %s behind.", s.Name, words(r.lag(s.Checkpoint, 0))))
 		}
 	}

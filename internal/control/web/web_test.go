@@ -192,3 +192,30 @@ func BenchmarkOverviewOf150000Ranges(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(reply)), "reply-bytes")
 }
+
+func TestThePageGivesNoFalseGoodNews(t *testing.T) {
+	for want, edit := range map[string]func(*Reading){
+		"Control node c:2 is down":       func(r *Reading) { r.Controls = []adminapi.Control{{Address: "c:1", Up: true}, {Address: "c:2"}} },
+		"the loss of one more can stop":  func(r *Reading) { r.UnderReplicated = 1 },
+		"Zone a is down. Zone b is down": func(r *Reading) { r.Zones = []adminapi.Zone{{Name: "a", Down: true}, {Name: "b", Down: true}} },
+		"until control node c:3 answers": func(r *Reading) { r.DecisionLog.WaitsFor = []string{"c:3"} },
+		"Sink a is paused":               func(r *Reading) { r.Sinks = []adminapi.Sink{{Name: "a", State: pb.SinkPaused, OverdueSeconds: 90}} },
+		"Sink b is not copying": func(r *Reading) {
+			r.Sinks = []adminapi.Sink{{Name: "a", State: pb.SinkPaused, OverdueSeconds: 90}, {Name: "b", State: pb.SinkRetrying}}
+		},
+	} {
+		r := healthy()
+		if edit(&r); r.judge().Tone == "good" || !strings.Contains(fmt.Sprint(r.judge()), want) {
+			t.Errorf("got %v, want %q", r.judge(), want)
+		}
+	}
+}
+
+func TestAConsumerThatHangsIsAsFarBehindAsItsAcknowledgement(t *testing.T) {
+	r := healthy()
+	r.Captures[0].Readers = []adminapi.Reader{{Consumer: "hung", Checkpoint: r.Captures[0].Checkpoint}}
+	r.Consumers = []adminapi.Consumer{{Name: "hung", Checkpoint: ago(60_000), OverdueSeconds: 60}}
+	if got := new(history).consumers(r)[0]; got.LagMs != 60_000 || got.CatchUpMs != nil {
+		t.Errorf("it is shown as %+v", got)
+	}
+}

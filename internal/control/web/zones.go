@@ -2,7 +2,7 @@ package web
 
 import (
 	"fmt"
-	"slices"
+	"strings"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 )
@@ -22,14 +22,22 @@ func (r Reading) zones() []zone {
 
 // warnOfZones returns the one thing about zones and repair that the verdict should not leave out, or "".
 func (r Reading) warnOfZones() string {
-	if i := slices.IndexFunc(r.Zones, func(z adminapi.Zone) bool { return z.Down }); i >= 0 {
-		return fmt.Sprintf("Zone %s is down.", r.Zones[i].Name)
+	var down, needed []string
+	for _, z := range r.Zones {
+		if z.Down {
+			down = append(down, fmt.Sprintf("Zone %s is down.", z.Name))
+		} else if !z.LossSurvived {
+			needed = append(needed, z.Name)
+		}
+	}
+	if len(down) > 0 {
+		return strings.Join(down, " ")
 	}
 	if text := r.DescribeUnzoned(); text != "" {
 		return "Zones are " + text + "."
 	}
-	if i := slices.IndexFunc(r.Zones, func(z adminapi.Zone) bool { return !z.LossSurvived }); i >= 0 {
-		return fmt.Sprintf("The loss of zone %s would not be survived.", r.Zones[i].Name)
+	if len(needed) > 0 {
+		return fmt.Sprintf("The loss of zone %s would not be survived.", strings.Join(needed, " or "))
 	}
 	if text := r.Repair.Describe(); text != "" {
 		return "Repair is " + text + "."

@@ -29,7 +29,8 @@ export function drawChart(svg, legend, history, now) {
       shape("line", { x1: margin.left, x2: x(now), y1: y(level), y2: y(level) }),
       shape("text", { x: margin.left - 8, y: y(level) + 4, "text-anchor": "end" }, duration(level)));
   }
-  const step = shown <= 12e4 ? 15e3 : 6e4;
+  const labelWidth = 56, fits = step => x(now) - x(now - step) >= labelWidth;
+  const step = (shown <= 12e4 ? [15e3, 3e4, 6e4] : [6e4, 12e4, 3e5]).find(fits) ?? shown;
   for (let ago = 0; ago <= shown; ago += step) {
     const label = ago === 0 ? "now" : step < 6e4 ? `−${ago / 1e3} s` : `−${duration(ago)}`;
     shapes.push(shape("text", { x: x(now - ago), y: height - 3, "text-anchor": "middle" }, label));

@@ -62,7 +62,7 @@ function drawTable(table, headings, rows, whenEmpty) {
 const captureRow = c => [
   titled(c.address, c.shard === "0/1" ? "" : `shard ${c.shard}`),
   c.up && c.lag_ms != null ? cell(tone(c.lag_ms), duration(c.lag_ms)) : cell(c.up ? "slow" : "bad", c.up ? "starting" : "down"),
-  count(c.changes_per_second), bytes(c.memory_bytes), bytes(c.disk_bytes),
+  ...[count(c.changes_per_second), bytes(c.memory_bytes), bytes(c.disk_bytes)].map(figure => c.up ? figure : "–"),
 ];
 
 const zoneRow = z => [titled(z.name, ""), count(z.leaders), cell(z.down ? "bad" : z.loss_survived ? "" : "slow", z.text)];
@@ -137,7 +137,7 @@ function draw(o) {
   drawTable($("zones"), ["Zone", "Leaders", "State"], o.zones.map(zoneRow), "");
   drawStores(o.stores);
   drawTable($("waits"), ["Capture node", "Next fence", "Stamps", "Quorum", "Lock", "Stream", "New leader", "Longest wait"],
-    o.captures.filter(c => c.waits).map(waitRow), "No capture node has made a checkpoint.");
+    o.captures.filter(c => c.waits).map(waitRow), "No capture node has made a checkpoint in the last ten seconds.");
   drawTable($("captures"), ["Address", "Lag", "Changes/s", "Memory", "Disk"], o.captures.map(captureRow),
     "None has reported. Start one with “rangefeed capture”.");
   drawTable($("consumers"), ["Name", "Lag", "Backlog", "Time to catch up", "Above the horizon", "Hold"], o.consumers.map(consumerRow),
