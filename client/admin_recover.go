@@ -20,6 +20,8 @@ type RecoverOptions struct {
 	Confirm bool     `json:"confirm"`
 	// FilesChecked is for a plan of RecoverControl that has UnprovenFiles.
 	FilesChecked bool `json:"files_checked,omitempty"`
+	// LostCaptures gives up the MissingCaptures of a plan of RecoverControl.
+	LostCaptures []string `json:"lost_captures,omitempty"`
 }
 
 // RecoverRanges makes new ranges from what is left of those that have lost their quorums, and declares a loss.

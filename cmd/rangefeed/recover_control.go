@@ -16,8 +16,9 @@ func init() { registerUnder("recover", newRecoverControl) }
 
 func newRecoverControl() *cobra.Command {
 	var filesChecked bool
+	var lostCaptures []string
 	call := func(admin *client.Admin, ctx context.Context, opts client.RecoverOptions) (client.ControlRecovery, error) {
-		opts.FilesChecked = filesChecked
+		opts.FilesChecked, opts.LostCaptures = filesChecked, lostCaptures
 		return admin.RecoverControl(ctx, opts)
 	}
 	cmd := recoverVerb(&cobra.Command{
@@ -35,6 +36,8 @@ acknowledgements are lost, and their saved positions keep working.`,
 	}, call, reportControlRecovery)
 	cmd.Flags().BoolVar(&filesChecked, "files-checked", false, "say that each store's file named cluster belongs to its data, if the plan asks for that; it has no twin")
 	annotate(cmd.Flags().Lookup("files-checked"), ignoresTwin)
+	cmd.Flags().StringSliceVar(&lostCaptures, "lost-captures", nil, "the `ADDRESSES` of the missing capture nodes to go on without, if the plan names any; it has no twin")
+	annotate(cmd.Flags().Lookup("lost-captures"), ignoresTwin)
 	return cmd
 }
 
@@ -53,13 +56,16 @@ func reportControlRecovery(flags adminFlags, _ *client.Admin, result client.Cont
 	if len(result.Missing) > 0 {
 		lines = append(lines, "These stores are MISSING, and are given up for good unless you restart them first: "+adminapi.JoinIDs(result.Missing))
 	}
+	if len(result.MissingCaptures) > 0 {
+		lines = append(lines, adminapi.MissingCapturesAdvice(result.MissingCaptures))
+	}
 	confirm := howToConfirm(flags.cmd, result.Missing)
 	if result.UnprovenFiles {
 		lines, confirm = append(lines, adminapi.UnprovenFilesAdvice), confirm+" --files-checked"
 	}
 	lines = append(lines,
 		fmt.Sprintf("Cluster %d would go on as cluster %d, without its consumers' names and acknowledgements.", result.ParentID, result.ClusterID),
-		fmt.Sprintf("If these are not the stores' latest disks, commits since %s are lost. Feeds across that time will stop until they accept that.", result.LostFrom.Time().Format(time.RFC3339)),
+		fmt.Sprintf("If these are not the stores' latest disks, or a capture node has lost its own, commits since %s may be lost. Feeds across that time will stop until they accept that.", result.LostFrom.Time().Format(time.RFC3339)),
 		confirm)
 	return flags.print(flags.cmd, result, "%s", strings.Join(lines, "\n"))
 }

@@ -36,6 +36,8 @@ type ControlRecovery struct {
 	Missing []uint64       `json:"missing,omitempty"`
 	// Captures are the capture nodes that have offered stamps from the log of decisions, which the stores may not have committed.
 	Captures []string `json:"captures,omitempty"`
+	// MissingCaptures were running while that log was on, and have made no offer. They would have to be given up.
+	MissingCaptures []string `json:"missing_captures,omitempty"`
 	// LostFrom is where the loss would begin.
 	LostFrom timestamp.TS `json:"lost_from,omitempty"`
 	// UnprovenFiles says that the plan needs the operator's word that each store's file named cluster belongs to its data.
@@ -46,6 +48,13 @@ type ControlRecovery struct {
 // UnprovenFilesAdvice is the way forward from a plan with UnprovenFiles.
 const UnprovenFilesAdvice = "The stores' files named cluster are from before cluster version 3, so they do not show whether they belong to the data beside them. " +
 	"If a store's data was put back without that file, stop the store, delete the file, and start it. Once all the files belong, confirm with --files-checked."
+
+// MissingCapturesAdvice is the way forward from a plan with MissingCaptures.
+func MissingCapturesAdvice(addresses []string) string {
+	return "These capture nodes are MISSING, and may have delivered commits that no store has: " + strings.Join(addresses, ", ") + ". " +
+		"Start them on their directories, with a --control that lists the new control nodes. If one is lost, or now runs at another address, " +
+		"confirm with --lost-captures " + strings.Join(addresses, ",") + ". A commit that only a lost node had is rolled back, and its consumers must reload."
+}
 
 // An OfferedStore waits for control to be rebuilt.
 type OfferedStore struct {

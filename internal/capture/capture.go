@@ -73,6 +73,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	alarm := newAlarm(n.Dir, n.Metrics)
 	c.join = newJoinKeeper(cfg, n, link, alarm)
 	c.join.testimony = c.openTestimony()
+	defer c.join.testimony.Close()
 	n.SetCatchUpCheck(c.checkCaughtUp)
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Run(gctx) })

@@ -105,7 +105,7 @@ func (s recoveryService) Offer(_ context.Context, offer *pb.StoreOffer) (*pb.Sto
 
 func (s *server) postRecoverControl(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.Body(w, r, maxBodyBytes)
-	filesChecked := p.Bool("files_checked")
+	filesChecked, lostCaptures := p.Bool("files_checked"), p.Strings("lost_captures")
 	lost, confirmed, err := recoveryParams(p)
 	if err != nil {
 		return err
@@ -114,11 +114,11 @@ func (s *server) postRecoverControl(w http.ResponseWriter, r *http.Request) erro
 	defer s.recovering.Unlock()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), recoveryTime)
 	defer cancel()
-	reply, err := s.recoverControl(ctx, lost, confirmed, filesChecked)
+	reply, err := s.recoverControl(ctx, lost, lostCaptures, confirmed, filesChecked)
 	return answer(w, reply, err)
 }
 
-func (s *server) recoverControl(ctx context.Context, lost []uint64, confirmed, filesChecked bool) (*adminapi.ControlRecovery, error) {
+func (s *server) recoverControl(ctx context.Context, lost []uint64, lostCaptures []string, confirmed, filesChecked bool) (*adminapi.ControlRecovery, error) {
 	if err := s.servingButForOperator(); err != nil {
 		return nil, err
 	}
@@ -142,6 +142,9 @@ func (s *server) recoverControl(ctx context.Context, lost []uint64, confirmed, f
 			return nil, httpapi.Conflict("--lost must name exactly the stores that have not offered their directories, which are now [%s]: "+
 				"restart those that still exist, and look at the plan again", adminapi.JoinIDs(plan.Missing))
 		}
+		if unheard := s.offers.decisions.Unheard(plan.Witnesses); slices.ContainsFunc(unheard, func(address string) bool { return !slices.Contains(lostCaptures, address) }) {
+			return nil, httpapi.Conflict("nothing has been changed. %s", adminapi.MissingCapturesAdvice(unheard))
+		}
 		if plan.Unproven && !filesChecked {
 			return nil, httpapi.Conflict("nothing has been changed. %s", adminapi.UnprovenFilesAdvice)
 		}
@@ -157,7 +160,7 @@ func (s *server) recoverControl(ctx context.Context, lost []uint64, confirmed, f
 
 func (s *server) describeRebuild(plan *rebuild.Plan, offered []*pb.StoreOffer) *adminapi.ControlRecovery {
 	reply := &adminapi.ControlRecovery{Missing: plan.Missing, LostFrom: plan.LostFrom, UnprovenFiles: plan.Unproven, Restore: s.describeRestore()}
-	reply.ParentID = plan.Parent
+	reply.ParentID, reply.MissingCaptures = plan.Parent, s.offers.decisions.Unheard(plan.Witnesses)
 	_, reply.Captures = s.offers.decisions.Of(plan.Timelines)
 	for _, o := range offered {
 		reply.Stores = append(reply.Stores, adminapi.OfferedStore{ID: o.Join.StoreId, Address: o.Join.Address, Written: timestamp.TS(o.Join.DiskMemory.GetTimestamp())})

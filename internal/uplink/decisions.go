@@ -98,7 +98,7 @@ func (l *Link) followDecisionsAt(ctx context.Context, c *control, take func(*seq
 	}
 }
 
-// OfferDecisions gives a capture node's batches to each control node that waits to be rebuilt, and lacks them. It makes one attempt.
+// OfferDecisions gives a capture node's batches, which may be none, to each control node that waits to be rebuilt, and lacks them. It makes one attempt.
 func (l *Link) OfferDecisions(ctx context.Context, address string, batches []*pb.DecisionBatch) {
 	var wg sync.WaitGroup
 	for _, c := range l.controls {
@@ -106,10 +106,10 @@ func (l *Link) OfferDecisions(ctx context.Context, address string, batches []*pb
 			continue
 		}
 		wg.Go(func() {
-			offer := func(patience time.Duration, batches []*pb.DecisionBatch) (wanted bool) {
+			offer := func(patience time.Duration, sent []*pb.DecisionBatch) (wanted bool) {
 				ctx, cancel := context.WithTimeout(ctx, patience)
 				defer cancel()
-				resp, _ := pb.NewControlRecoveryClient(c.conn).Offer(ctx, &pb.StoreOffer{Decisions: &pb.DecisionOffer{Address: address, Batches: batches}})
+				resp, _ := pb.NewControlRecoveryClient(c.conn).Offer(ctx, &pb.StoreOffer{Decisions: &pb.DecisionOffer{Address: address, Batches: sent, None: len(batches) == 0}})
 				return resp.GetWantsDecisions()
 			}
 			if offer(offerInterval, nil) {

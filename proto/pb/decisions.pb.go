@@ -597,9 +597,11 @@ func (x *BridgeRequest) GetUntil() uint64 {
 
 // A DecisionOffer is a capture node's batches that the stores may not have committed. It has none until they are wanted.
 type DecisionOffer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Batches       []*DecisionBatch       `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Batches []*DecisionBatch       `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	// The node has no such batch.
+	None          bool `protobuf:"varint,3,opt,name=none,proto3" json:"none,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +648,13 @@ func (x *DecisionOffer) GetBatches() []*DecisionBatch {
 		return x.Batches
 	}
 	return nil
+}
+
+func (x *DecisionOffer) GetNone() bool {
+	if x != nil {
+		return x.None
+	}
+	return false
 }
 
 // A LogSegment is what control records of one epoch's part of the log.
@@ -997,10 +1006,11 @@ const file_decisions_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x06R\x05until\"`\n" +
+	"\x05until\x18\x03 \x01(\x06R\x05until\"t\n" +
 	"\rDecisionOffer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
-	"\abatches\x18\x02 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\"\x88\x01\n" +
+	"\abatches\x18\x02 \x03(\v2\x1b.rangefeed.v1.DecisionBatchR\abatches\x12\x12\n" +
+	"\x04none\x18\x03 \x01(\bR\x04none\"\x88\x01\n" +
 	"\n" +
 	"LogSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +

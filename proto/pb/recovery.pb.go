@@ -416,8 +416,10 @@ type ClusterNotes struct {
 	Timelines []*Timeline            `protobuf:"bytes,1,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	Lineage   *Lineage               `protobuf:"bytes,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The ids that are not gone, and the highest that has been given.
-	Stores        []uint64 `protobuf:"varint,3,rep,packed,name=stores,proto3" json:"stores,omitempty"`
-	LastStore     uint64   `protobuf:"varint,4,opt,name=last_store,json=lastStore,proto3" json:"last_store,omitempty"`
+	Stores    []uint64 `protobuf:"varint,3,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	LastStore uint64   `protobuf:"varint,4,opt,name=last_store,json=lastStore,proto3" json:"last_store,omitempty"`
+	// The addresses of the capture nodes that may have delivered a stamp which is not yet settled.
+	Witnesses     []string `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,13 @@ func (x *ClusterNotes) GetLastStore() uint64 {
 		return x.LastStore
 	}
 	return 0
+}
+
+func (x *ClusterNotes) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
 }
 
 // A StoreOffer is what a store's directory says of its cluster.
@@ -645,13 +654,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\x03old\x18\x01 \x01(\v2\x19.rangefeed.v1.HeldReplicaR\x03old\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.rangefeed.v1.RangeR\x06ranges\x12\x16\n" +
 	"\x06barred\x18\x03 \x01(\x04R\x06barred\"\x11\n" +
-	"\x0fReplaceResponse\"\xac\x01\n" +
+	"\x0fReplaceResponse\"\xca\x01\n" +
 	"\fClusterNotes\x124\n" +
 	"\ttimelines\x18\x01 \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\x12/\n" +
 	"\alineage\x18\x02 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x12\x16\n" +
 	"\x06stores\x18\x03 \x03(\x04R\x06stores\x12\x1d\n" +
 	"\n" +
-	"last_store\x18\x04 \x01(\x04R\tlastStore\"\x84\x02\n" +
+	"last_store\x18\x04 \x01(\x04R\tlastStore\x12\x1c\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses\"\x84\x02\n" +
 	"\n" +
 	"StoreOffer\x12-\n" +
 	"\x04join\x18\x01 \x01(\v2\x19.rangefeed.v1.JoinRequestR\x04join\x120\n" +

@@ -34,12 +34,13 @@ type cursor struct {
 	// summed is a timestamp up to which sum has every change already, even if at lies inside that transaction.
 	summed timestamp.TS
 
-	offset   log.Offset   // Saves a seek.
-	gapEnd   timestamp.TS // Of the gap that the cursor is in, or 0.
-	resolved timestamp.TS // The checkpoint of req.Keys, as last polled.
-	replay   replay
-	early    *early // Nil for ByCommit.
-	sieve    sieve  // Used only if it is sieved.
+	offset log.Offset   // Saves a seek.
+	gapEnd timestamp.TS // Of the gap that the cursor is in, or 0.
+	// resolved is the checkpoint of req.Keys, as last polled. ahead is the same, or 0 if it is not worth passing the log for.
+	resolved, ahead timestamp.TS
+	replay          replay
+	early           *early // Nil for ByCommit.
+	sieve           sieve  // Used only if it is sieved.
 
 	buf    []byte
 	own    []byte // Set aside while buf is one of the source's wide ones.
@@ -86,9 +87,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		case <-c.replay.ready():
 		case <-c.polled():
 			c.poll.Reset(c.pollTime())
-			if c.lookAtFrontier(); c.gainsLittle() {
-				c.resolved = 0
-			}
+			c.lookAgain()
 		case <-ctx.Done():
 			return Batch{}, ctx.Err()
 		}
@@ -114,8 +113,16 @@ func (c *cursor) pollTime() time.Duration {
 	return max(pollInterval, 2*c.shard.Crowd().Rest())
 }
 
+// lookAgain follows each poll.
+func (c *cursor) lookAgain() {
+	if c.lookAtFrontier(); c.gainsLittle() {
+		c.ahead = 0
+	}
+}
+
 func (c *cursor) lookAtFrontier() {
 	c.resolved = c.source.Oldest(c.req.Keys).Resolved
+	c.ahead = c.resolved
 	if c.early != nil {
 		c.early.mayRaise = true
 	}
@@ -187,7 +194,7 @@ func (c *cursor) confirmedShortOf(end timestamp.TS) (ceiling timestamp.TS, held 
 	if !c.req.Confirmed {
 		return 0, false
 	}
-	ceiling = max(c.shard.Frontier(), c.resolved)
+	ceiling = c.shard.Confirmed(c.resolved)
 	return ceiling, ceiling < end
 }
 
@@ -216,7 +223,7 @@ func (c *cursor) narrow() {
 // readPending goes past the end of the log.
 func (c *cursor) readPending() (batch Batch, more bool) {
 	view := c.shard.Pending()
-	after, until := c.at.Complete(), min(c.resolved, c.req.Until)
+	after, until := c.at.Complete(), min(c.ahead, c.req.Until)
 	var err error
 	switch {
 	case after < view.Sealed:

@@ -1,6 +1,7 @@
 package cursor
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -46,6 +47,23 @@ func TestAConfirmedReaderKeepsToItsOwnRangesWhileTheJoinRunsAhead(t *testing.T) 
 	third.mustReach(w.now)
 	w.settle()
 	confirmed.mustReach(w.now)
+}
+
+func TestAConfirmedReaderInACrowdKeepsItsOwnCeiling(t *testing.T) {
+	w := newWorld(t, 1<<20)
+	c := w.read(Request{From: w.now, Keys: rangeKeys(2), Confirmed: true}).Cursor.(*cursor)
+	c.sieve.following = true
+	defer func() { c.sieve.following = false }()
+	w.commit(10, "a1", "c1")
+	w.resolve(2)
+	for i := range 60 {
+		w.read(Request{From: w.now, Keys: prefixes(fmt.Sprint("b", i))}).drain()
+	}
+	w.join()
+	c.lookAgain()
+	if ceiling, held := c.confirmedShortOf(w.now); c.ahead != 0 || held {
+		t.Errorf("the reader would pass the log up to %d, and its ceiling is %d, with its range at %d", c.ahead, ceiling, w.now)
+	}
 }
 
 func FuzzEveryCursorKeepsItsPromisesBehindAJoin(f *testing.F) {

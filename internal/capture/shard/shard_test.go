@@ -112,3 +112,22 @@ func TestFailingDiskHoldsNoReaderBackAndStopsTheShardWithAdvice(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatTheJoinHasSealedIsNotConfirmedByARestart(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	s.Advance(5)
+	s.RunAhead(20)
+	if err := errors.Join(s.Add(t.Context(), put(15)), s.Seal()); err != nil {
+		t.Fatal(err)
+	}
+	if s.Restart(20); s.Confirmed(20) != 5 {
+		t.Errorf("a new subscription has confirmed up to %d", s.Confirmed(20))
+	}
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if s = open(t, fs); s.Head() != 20 || s.Confirmed(20) >= 15 || s.Confirmed(21) != 21 {
+		t.Errorf("a new process has a log up to %d, and has confirmed up to %d, or %d once a store has spoken", s.Head(), s.Confirmed(20), s.Confirmed(21))
+	}
+}

@@ -2,25 +2,22 @@
 //
 // If all of control's disks are lost, these are nowhere else. Their transactions would roll back, and every
 // consumer that has had one would be refused. So the node offers them to the control that is rebuilt.
-// They are in memory, and go to the disk only when the oracle falls silent or the node stops.
+//
+// # Invariant
+//
+// The join is given a stamp only once it is synced here. A batch that cannot be kept is a gap for the join,
+// so a slow, full or failing disk only leaves the checkpoint to the stores.
 package testimony
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
-	"hash/crc32"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -28,123 +25,152 @@ import (
 )
 
 const (
-	// FileName is that of the file in the node's directory.
-	FileName = "open-decisions"
-	// lookInterval is how often the batches are trimmed. They are saved and offered if none has come since the last look.
+	// lookInterval is how often the batches are trimmed. They are offered if none has come since the last look.
 	lookInterval = 500 * time.Millisecond
+	// The files are removed after idleLooks with nothing to keep.
+	idleLooks = 20
+	// maxWaiting bounds the batches that wait for the disk. That is about a second's worth.
+	maxWaiting = 1024
 )
 
 // Config connects a Keeper to its node.
 type Config struct {
+	// Dir is the node's.
+	FS  vfs.FS
 	Dir string
-	// Bytes bounds the memory. Batches beyond it are not kept, since the checkpoint passes the oldest first.
+	// Bytes bounds the batches that are kept.
 	Bytes int
 	// Resolved returns a timestamp up to which the stores have committed every change of the node's keys.
 	Resolved func() timestamp.TS
-	// Offer gives the batches to each control node that waits to be rebuilt.
+	// Offer gives the batches, which may be none, to each control node that waits to be rebuilt.
 	Offer func(context.Context, []*pb.DecisionBatch)
 	Log   *slog.Logger
 }
 
 // A Keeper is safe for concurrent use.
 type Keeper struct {
-	cfg Config
+	cfg   Config
+	files files
 
-	mu      sync.Mutex
-	batches []*sequence.Batch
-	bytes   int
-	added   uint64
+	mu    sync.Mutex
+	open  []kept // In the order of their records.
+	bytes int    // These include the batches that wait for the disk.
+	added uint64
+}
+
+// A kept batch has the number of its record in the files.
+type kept struct {
+	*sequence.Batch
+	record uint64
 }
 
 // Open returns a Keeper with what the node's last process has saved.
 func Open(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg}
-	if err := k.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		cfg.Log.Warn("ignoring a file that cannot be read, which only `rangefeed recover control` could have used", "file", k.path(), "error", err)
+	k := &Keeper{cfg: cfg, files: newFiles(cfg)}
+	k.open = k.files.load()
+	for _, b := range k.open {
+		k.bytes += b.Bytes()
 	}
 	return k
 }
 
-func (k *Keeper) path() string { return filepath.Join(k.cfg.Dir, FileName) }
-
-// Add keeps a batch. Call it before any of that can be delivered.
-func (k *Keeper) Add(b *sequence.Batch) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if b.Named() && k.bytes < k.cfg.Bytes {
-		k.batches, k.bytes, k.added = append(k.batches, b), k.bytes+b.Bytes(), k.added+1
-	}
+// Follow runs source until that returns, and passes its batches on to take, in order. Those with tagged stamps are
+// synced first, and left out if they cannot be. The source never waits for the disk.
+func (k *Keeper) Follow(source func(add func(*sequence.Batch)), take func(*sequence.Batch)) {
+	waiting := make(chan *sequence.Batch, maxWaiting)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer close(waiting)
+	wg.Go(func() {
+		for first := range waiting {
+			group := []*sequence.Batch{first}
+			for range len(waiting) {
+				group = append(group, <-waiting)
+			}
+			for _, b := range k.keep(group) {
+				take(b)
+			}
+		}
+	})
+	source(func(b *sequence.Batch) {
+		if len(waiting) < maxWaiting && (!b.Named() || k.reserve(b.Bytes())) {
+			waiting <- b
+		}
+	})
 }
 
-// trim returns the batches that are still open, and how many have ever been added.
-func (k *Keeper) trim() (open []*pb.DecisionBatch, added uint64) {
-	k.mu.Lock()
-	empty := len(k.batches) == 0
-	k.mu.Unlock()
-	if empty {
-		return nil, 0
+func (k *Keeper) reserve(bytes int) bool {
+	fits := func() bool {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if k.bytes >= k.cfg.Bytes {
+			return false
+		}
+		k.bytes += bytes
+		return true
 	}
+	if fits() {
+		return true
+	}
+	k.forgetCommitted()
+	return fits()
+}
+
+// keep syncs a group of batches, and returns those that may be passed on.
+func (k *Keeper) keep(group []*sequence.Batch) []*sequence.Batch {
+	named := slices.DeleteFunc(slices.Clone(group), func(b *sequence.Batch) bool { return !b.Named() })
+	if len(named) == 0 {
+		return group
+	}
+	k.files.Lock()
+	defer k.files.Unlock()
+	written, ok := k.files.write(named)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if ok {
+		k.open, k.added = append(k.open, written...), k.added+1
+		return group
+	}
+	for _, b := range named {
+		k.bytes -= b.Bytes()
+	}
+	return slices.DeleteFunc(group, (*sequence.Batch).Named)
+}
+
+func (k *Keeper) forgetCommitted() {
 	resolved := k.cfg.Resolved()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.batches, k.bytes = slices.DeleteFunc(k.batches, func(b *sequence.Batch) bool { return b.Fence <= resolved }), 0
-	for _, b := range k.batches {
-		open, k.bytes = append(open, b.Proto()), k.bytes+b.Bytes()
+	n := 0
+	for ; n < len(k.open) && k.open[n].Fence <= resolved; n++ {
+		k.bytes -= k.open[n].Bytes()
 	}
-	return open, k.added
+	k.open = slices.Delete(k.open, 0, n)
 }
 
-// Run works until ctx ends. A disk that fails does not end it, since the node can do without the file.
+// Run trims and offers the batches until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	var seen, saved uint64
-	_, err := os.Stat(k.path())
-	for onDisk, running := err == nil, true; running; {
-		running = sleep.Aligned(ctx, lookInterval)
-		open, added := k.trim()
-		silent := added == seen || !running
-		switch seen = added; {
-		case len(open) == 0 && onDisk:
-			onDisk = os.Remove(k.path()) != nil
-		case len(open) > 0 && silent && added != saved:
-			if err := k.save(open); err != nil {
-				k.cfg.Log.Warn("the stamps that the stores have yet to commit could not be saved", "file", k.path(), "error", err)
+	for seen, idle := uint64(0), 0; sleep.Aligned(ctx, lookInterval); {
+		k.forgetCommitted()
+		k.files.Lock()
+		k.mu.Lock()
+		open, silent := slices.Clone(k.open), k.added == seen
+		seen = k.added
+		k.mu.Unlock()
+		if idle++; len(open) > 0 || !silent {
+			idle = 0
+		}
+		k.files.trim(open, idle >= idleLooks)
+		k.files.Unlock()
+		if silent {
+			var offered []*pb.DecisionBatch
+			for _, b := range open {
+				offered = append(offered, b.Proto())
 			}
-			onDisk, saved = true, added
-		}
-		if len(open) > 0 && silent && running {
-			k.cfg.Offer(ctx, open)
+			k.cfg.Offer(ctx, offered)
 		}
 	}
 }
 
-// The file has the batches, and then their checksum.
-func (k *Keeper) save(open []*pb.DecisionBatch) error {
-	data, err := proto.Marshal(&pb.DecisionBatches{Batches: open})
-	if err != nil {
-		return err
-	}
-	return disk.ReplaceFile(k.path(), binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
-}
-
-func (k *Keeper) load() error {
-	data, err := os.ReadFile(k.path())
-	if err != nil {
-		return err
-	}
-	end := len(data) - crc32.Size
-	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return errors.New("it is damaged")
-	}
-	var saved pb.DecisionBatches
-	if err := proto.Unmarshal(data[:end], &saved); err != nil {
-		return err
-	}
-	for _, p := range saved.Batches {
-		b, err := sequence.BatchOf(p)
-		if err != nil {
-			return err
-		}
-		k.Add(b)
-	}
-	return nil
-}
+// Close follows Run and every Follow.
+func (k *Keeper) Close() { k.files.close() }

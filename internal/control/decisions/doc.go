@@ -58,7 +58,8 @@
 //     disks. Give control quick disks.
 //   - A two-phase commit: A range's first lock in a while waits for the oracle. That ends five seconds after the last
 //     sequenced commit.
-//   - Each capture node: It needs about half as much CPU again.
+//   - Each capture node: It needs about half as much CPU again, and syncs about 16 bytes for each commit before it delivers
+//     that. While its disk is slow, its checkpoint waits for the stores.
 //   - Each control node: It writes about 32 bytes for each commit to the folder decisions of its directory, and keeps the
 //     last few seconds of that in memory.
 //   - The oracle's network: For each commit it sends about 32 bytes to each of the other control nodes. At 250,000 commits a
@@ -133,12 +134,12 @@
 //   - Disks of control or of the stores are set back: A transaction from an earlier timeline also asks its other parts. It
 //     commits if one of them has. If all are still locked, the part with the lowest key goes by the log, and the others
 //     follow that part. So the transaction stays atomic, however often control is restored.
-//   - Control's disks are lost: Each capture node keeps the stamps that the stores have yet to commit, and saves them in the
-//     file open-decisions within a second of the oracle's last batch. The rebuild takes them from there.
+//   - Control's disks are lost: Each capture node syncs a stamp to its folder stamps before it delivers the change, and keeps
+//     it until the stores have committed it. The rebuild takes the stamps from there, and waits for every such node.
 //
-// One case is worse than without the log. If control's disks are lost and a capture node loses its disk, or is killed within
-// that second, a transaction that it has delivered may roll back. Its writer was never told of a commit. A consumer that has
-// taken it is refused with history_diverged, and must reload.
+// One case is worse than without the log. If control's disks are lost and a capture node loses its disk too, a transaction
+// that it has delivered may roll back. Its writer was never told of a commit. A consumer that has taken it is refused with
+// history_diverged, and must reload.
 //
 // # Metrics
 //

@@ -3,14 +3,11 @@ package decisions
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"strconv"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/wal"
+	"github.com/rangefeed/rangefeed/internal/wal/tail"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -21,30 +18,17 @@ const (
 
 // files are a copy's entries on the disk, in the order in which they came.
 type files struct {
-	log *wal.Log
-	// marker has the number of the first record that is kept.
-	marker  *atomicfs.Marker
-	from    uint64
+	log     *tail.Tail
 	encoded []byte
 }
 
-// openFiles makes the directory if there is none, and visits its entries. It returns wal.ErrDamaged if they cannot all be read.
-func openFiles(disk vfs.FS, nodeDir string, visit func(Entry)) (_ *files, err error) {
-	dir, f := disk.PathJoin(nodeDir, dirName), &files{from: 1}
-	if err := makeDir(disk, nodeDir, dir); err != nil {
-		return nil, err
-	}
-	var from string
-	if f.marker, from, err = atomicfs.LocateMarker(disk, dir, "from"); err != nil {
-		return nil, err
-	}
-	if from != "" {
-		if f.from, err = strconv.ParseUint(from, 10, 64); err != nil || f.from == 0 {
-			return nil, errors.Join(wal.ErrDamaged, f.marker.Close())
-		}
-	}
-	cfg := wal.Config{FS: disk, Dir: dir, FileBytes: fileBytes, SpareFiles: spareFiles, Rotated: func() {}}
-	f.log, err = wal.Open(cfg, f.from, func(n uint64, record []byte) error {
+func (c Config) files() tail.Config {
+	return tail.Config{FS: c.FS, Parent: c.Dir, Name: dirName, FileBytes: fileBytes, SpareFiles: spareFiles}
+}
+
+// openFiles is tail.Open for entries.
+func openFiles(where tail.Config, visit func(Entry)) (*files, error) {
+	log, err := tail.Open(where, func(n uint64, record []byte) error {
 		var p pb.LogEntry
 		undecoded := proto.Unmarshal(record, &p)
 		e, err := entryOf(&p)
@@ -55,26 +39,7 @@ func openFiles(disk vfs.FS, nodeDir string, visit func(Entry)) (_ *files, err er
 		visit(e)
 		return nil
 	})
-	if err != nil {
-		return nil, errors.Join(err, f.marker.Close())
-	}
-	return f, nil
-}
-
-func hasFiles(disk vfs.FS, nodeDir string) bool {
-	_, err := disk.Stat(disk.PathJoin(nodeDir, dirName))
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
-func makeDir(disk vfs.FS, parent, dir string) error {
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	above, err := disk.OpenDir(parent)
-	if err != nil {
-		return err
-	}
-	return errors.Join(above.Sync(), above.Close())
+	return &files{log: log}, err
 }
 
 // write returns once the entries are durable.
@@ -87,16 +52,3 @@ func (f *files) write(entries []Entry) (err error) {
 	}
 	return f.log.Sync(f.log.Last())
 }
-
-// tidy gives up the files that have only records below from. It may run beside write.
-func (f *files) tidy(from uint64) error {
-	if from > f.from && f.log.Bytes() > fileBytes {
-		if err := errors.Join(f.marker.Move(strconv.FormatUint(from, 10)), f.marker.RemoveObsolete()); err != nil {
-			return err
-		}
-		f.from = from
-	}
-	return f.log.Tidy(f.from)
-}
-
-func (f *files) close() error { return errors.Join(f.log.Close(), f.marker.Close()) }

@@ -127,14 +127,14 @@ func NewKeeper(cfg Config) *Keeper {
 
 // Load reads the node's files, if it has any. It deletes damaged ones, since a node that has started is not relied on to have anything.
 func (k *Keeper) Load() error {
-	if !hasFiles(k.cfg.FS, k.cfg.Dir) {
+	if !k.cfg.files().Exists() {
 		return nil
 	}
-	f, err := openFiles(k.cfg.FS, k.cfg.Dir, func(e Entry) { k.copy.Add(e) })
+	f, err := openFiles(k.cfg.files(), func(e Entry) { k.copy.Add(e) })
 	if errors.Is(err, wal.ErrDamaged) {
 		k.cfg.Log.Warn("this node's copy of the log of decisions is damaged, so it will take a new one from its peers", "error", err)
 		k.copy = Copy{}
-		return k.failed(k.cfg.FS.RemoveAll(k.cfg.FS.PathJoin(k.cfg.Dir, dirName)))
+		return k.failed(k.cfg.files().Remove())
 	} else if err != nil {
 		return k.failed(err)
 	}
@@ -162,7 +162,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	}
 	err := g.Wait()
 	if f := k.files.Load(); f != nil {
-		err = cmp.Or(err, f.close())
+		err = cmp.Or(err, f.log.Close())
 	}
 	return k.failed(err)
 }
@@ -186,7 +186,7 @@ func (k *Keeper) keepWriting(ctx context.Context) error {
 			continue
 		}
 		if k.files.Load() == nil {
-			f, err := openFiles(k.cfg.FS, k.cfg.Dir, func(Entry) {})
+			f, err := openFiles(k.cfg.files(), func(Entry) {})
 			if err != nil {
 				return err
 			}
@@ -214,7 +214,7 @@ func (k *Keeper) keepTrimming(ctx context.Context) error {
 		k.copy.Trim(r)
 		from := k.copy.firstRecord(k.written)
 		k.mu.Unlock()
-		if err := f.tidy(from); err != nil {
+		if err := f.log.Trim(from); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,7 @@ type Offers struct {
 	// from has the timeline of each capture node's last batch.
 	from    map[string]uint64
 	batches map[[2]uint64]*sequence.Batch // By timeline and fence.
+	none    map[string]bool               // The capture nodes that have said that they have none.
 	bytes   int
 	expiry  *time.Timer
 }
@@ -47,11 +48,15 @@ func (o *Offers) Take(offer *pb.DecisionOffer) (wanted bool, err error) {
 		o.expiry = time.AfterFunc(offersLife, o.forget)
 	}
 	o.expiry.Reset(offersLife)
-	if _, has := o.from[offer.Address]; has || len(o.from) >= maxOfferers {
+	if _, has := o.from[offer.Address]; has || len(o.from)+len(o.none) >= maxOfferers {
 		return false, nil
 	}
 	if o.from == nil {
-		o.from, o.batches = map[string]uint64{}, map[[2]uint64]*sequence.Batch{}
+		o.from, o.batches, o.none = map[string]uint64{}, map[[2]uint64]*sequence.Batch{}, map[string]bool{}
+	}
+	if offer.None {
+		o.none[offer.Address] = true
+		return false, nil
 	}
 	for _, p := range offer.Batches {
 		b, err := sequence.BatchOf(p)
@@ -75,10 +80,17 @@ func (o *Offers) Of(history timeline.Chain) (batches []*sequence.Batch, from []s
 	return batches, slices.DeleteFunc(slices.Sorted(maps.Keys(o.from)), func(address string) bool { return !history.Has(o.from[address]) })
 }
 
+// Unheard returns those of some capture nodes that have made no offer.
+func (o *Offers) Unheard(addresses []string) []string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { _, has := o.from[address]; return has || o.none[address] })
+}
+
 func (o *Offers) forget() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.from, o.batches, o.bytes = nil, nil, 0
+	o.from, o.batches, o.none, o.bytes = nil, nil, nil, 0
 }
 
 // Seed makes batches the log's first segment, unless it has one. Any node may call it, before a store has been admitted.

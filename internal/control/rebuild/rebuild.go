@@ -32,6 +32,8 @@ type Plan struct {
 	// Missing are the stores that have made no offer, in order.
 	Missing []uint64
 	Roster  *pb.RosterRecord
+	// Witnesses are the capture nodes that may have delivered a stamp which no store has, in order.
+	Witnesses []string
 	// Unproven says that the timelines are settled on the word of a file which does not show that it belongs to its store's data.
 	Unproven bool
 }
@@ -56,7 +58,7 @@ func From(offers []*pb.StoreOffer) (*Plan, error) {
 		if err := p.checkOrigin(o, latest, byID[o.Join.StoreId]); err != nil {
 			return nil, err
 		}
-		byID[o.Join.StoreId] = o
+		byID[o.Join.StoreId], p.Witnesses = o, append(p.Witnesses, o.Notes.GetWitnesses()...)
 		p.LostFrom, p.Horizon = min(p.LostFrom, timestamp.TS(o.Join.DiskMemory.GetSettled())), max(p.Horizon, timestamp.TS(o.Record.GetHorizon()))
 		p.History = p.History.Max(horizons.OfStore(o.Record.GetHorizon(), cmp.Or(o.Record, &pb.StoreRecord{}).HistoryHorizon, o.Record.GetSpared()))
 		for _, m := range memories(o) {
@@ -65,6 +67,7 @@ func From(offers []*pb.StoreOffer) (*Plan, error) {
 		}
 	}
 	p.Unproven = extend(latest.Notes.GetTimelines(), offers, provenMemories).Settled() < p.Timelines.Settled()
+	p.Witnesses = slices.Compact(slices.Sorted(slices.Values(p.Witnesses)))
 	p.makeRoster(offers, byID, latest.Notes)
 	return p, checkMoments(offers, byID)
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -85,14 +86,13 @@ func TestATransactionThatOnlyCaptureHasHeardOfOutlivesAPowerCut(t *testing.T) {
 	s.hasCommitted(delivered)
 }
 
+// The capture node is killed together with control, and is not running when the operator first confirms.
 // The position itself is refused here, as it would be without the log: it names a mark that the frozen stores never heard.
 func TestATransactionThatOnlyCaptureHasHeardOfOutlivesTheLossOfControl(t *testing.T) {
 	s, delivered, _ := deliverAheadOfTheStores(t)
-	each(s.Controls, (*cluster.Node).Kill)
-	saved := filepath.Join(s.Captures[0].Dir, testimony.FileName)
-	s.eventually("capture has saved the stamp", func() bool { _, err := os.Stat(saved); return err == nil })
-	s.emptyControl()
-	s.awaitOffers(len(s.Stores))
+	s.emptyControlWithoutCapture()
+	s.rangefeed(1, "recover", "control", "--confirm")
+	s.must(s.Captures[0].Start())
 	admin := s.admin(s.ControlAddrs()...)
 	s.eventually("capture has offered the stamp", func() bool {
 		plan, err := admin.RecoverControl(s.context(), client.RecoverOptions{})
@@ -101,6 +101,33 @@ func TestATransactionThatOnlyCaptureHasHeardOfOutlivesTheLossOfControl(t *testin
 	s.decide("recover", "control", "--confirm")
 	s.restart(nil, intact)
 	s.hasCommitted(delivered)
+	saved := filepath.Join(s.Captures[0].Dir, testimony.DirName)
 	s.eventually("capture has given up the stamp", func() bool { _, err := os.Stat(saved); return err != nil })
 	s.eventually("control has given up the stamp", func() bool { return s.fullStatus().DecisionLog.Bytes == 0 })
+}
+
+func TestARebuildOfControlGoesOnWithoutACaptureNodeThatIsGivenUp(t *testing.T) {
+	s, _, _ := deliverAheadOfTheStores(t)
+	missing := s.emptyControlWithoutCapture()
+	s.must(os.RemoveAll(s.Captures[0].Dir))
+	s.decide("recover", "control", "--confirm", "--lost-captures", missing)
+}
+
+// emptyControlWithoutCapture kills all nodes at once, and starts the stores and an empty control. It returns the capture node that the plan misses.
+func (s *site) emptyControlWithoutCapture() string {
+	s.Helper()
+	each(s.Nodes(), (*cluster.Node).Kill)
+	for _, n := range s.Controls {
+		s.must(os.RemoveAll(n.Dir))
+		n.Args = []string{"--recover"}
+	}
+	for _, n := range slices.Concat(s.Controls, s.Stores) {
+		s.must(n.Start())
+	}
+	s.awaitOffers(len(s.Stores))
+	plan := must(s.admin(s.ControlAddrs()...).RecoverControl(s.context(), client.RecoverOptions{}))
+	if len(plan.MissingCaptures) != 1 {
+		s.Fatalf("the plan is %+v", plan)
+	}
+	return plan.MissingCaptures[0]
 }
