@@ -122,10 +122,12 @@ func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round 
 			r := l.changes[i]
 			req.Keys, req.Timestamps, oldest = append(req.Keys, r.Key()), append(req.Timestamps, uint64(r.TS())), min(oldest, r.TS())
 		}
-		resp, err := ask(ctx, l.Client, store, round, func(ctx context.Context, h pb.HistoryClient, t *pb.StreamTarget) (*pb.PreviousResponse, error) {
+		call, end := untilUnled(ctx, req.Keys)
+		resp, err := ask(call, l.Client, store, round, func(ctx context.Context, h pb.HistoryClient, t *pb.StreamTarget) (*pb.PreviousResponse, error) {
 			req.Target = t
 			return h.Previous(ctx, req)
 		})
+		end()
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
 			return &timestamp.TooOldError{TS: oldest - 1, Horizon: horizon}
 		}

@@ -182,6 +182,9 @@ func (f *feed) awaitPostponed(ctx context.Context) error {
 
 // previousWithin is previous, but waits for no range after the deadline. It returns the indexes of the values that are not known.
 func (f *feed) previousWithin(ctx context.Context, changes []change.Record, deadline time.Time) (values [][]byte, missing []int, _ error) {
+	if f.cfg.WithoutQuorum != nil { // A store that has fallen silent would otherwise hold up the other keys at each try.
+		ctx = backfill.WithUnled(ctx, func(key []byte) bool { return f.cfg.WithoutQuorum(span.Only(span.Key(key))) != nil })
+	}
 	values, err := f.previous(ctx, changes, func(wait func() error) error {
 		if !time.Now().Before(deadline) {
 			return errImpatient

@@ -105,6 +105,19 @@ func (q *Quorum) followMoves() error {
 	return nil
 }
 
+// checkGivenPeers accepts a command line that is newer than the disk, if a peer shows the replacements that lead to it.
+func (q *Quorum) checkGivenPeers() error {
+	leadsToGiven := func(peers []string, moves []move) bool {
+		return slices.ContainsFunc(peerLists(peers, moves), func(list []string) bool { return slices.Equal(list, q.cfg.Peers) })
+	}
+	if known := q.seats.Load(); leadsToGiven(known.peers, known.moves) || slices.ContainsFunc(q.askAll(context.Background()), func(h hello) bool {
+		return slices.Equal(h.Founders, q.disk.Founders) && leadsToGiven(h.Peers, h.Moves)
+	}) {
+		return nil
+	}
+	return q.errOtherPeers(q.peers())
+}
+
 // learnMoves is for a node that is about to join with the present peers. It needs the earlier ones to recognize etcd's data.
 func (q *Quorum) learnMoves(peer string) {
 	next := *q.seats.Load()

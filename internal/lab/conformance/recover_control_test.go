@@ -130,6 +130,7 @@ func TestAControlNodeIsReplacedAtANewAddress(t *testing.T) {
 	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
 	s.rangefeed(0, "consumer", "ack", "billing", fmt.Sprint(s.now()))
 	open, old := s.feed(""), s.Controls[2]
+	before := s.backUpFrozen()
 	t.Cleanup(old.Kill)
 	oldLine := old.CommandLine()
 	s.says("stop it first", "control", "replace", old.PeerListen, "127.0.0.1:9")
@@ -162,6 +163,9 @@ func TestAControlNodeIsReplacedAtANewAddress(t *testing.T) {
 	s.Controls[0].Kill()
 	s.commit("invoice/2", "b")
 	s.restart(s.Controls[:1], func(n *cluster.Node) error { return os.RemoveAll(n.Dir) })
+	s.awaitLeave(s.admin(s.ControlAddrs()...))
+	// A disk from before the replacement starts with the command line from after it.
+	s.restart(s.Controls[1:2], from(before))
 	s.awaitLeave(s.admin(s.ControlAddrs()...))
 	s.restart(s.Controls, intact)
 	if st := s.fullStatus(); len(st.Consumers) != 1 || len(st.Losses) > 0 {
