@@ -104,7 +104,6 @@ var early = map[string]string{
 	"OracleRecord.log_awaits":          "status cannot name the control node that commits wait for, if that is lost amid the upgrade",
 	"OracleRecord.log_awaits_in":       "see OracleRecord.log_awaits",
 	"ClusterNotes.witnesses":           "a rebuild of control goes on without a capture node's stamps, and undoes changes that it has delivered",
-	"DecisionOffer.none":               "see ClusterNotes.witnesses",
 	"OracleRecord.counted":             "after accept-copy, every earlier position is refused",
 	"Loss.of_copy":                     "after accept-copy, a capture node replays commits that the stores lack",
 	"PeerStats.needed":                 "a commit passes for settled although an accepted copy of a store may lack it",

@@ -16,6 +16,7 @@ func TestRangesThatOnlyFollowersKnowAreShown(t *testing.T) {
 	f.world.NeverReport(2)
 	f.splitUnrecorded()
 	f.restartControl(func() {})
+	f.Nodes[0].Status() // It waits until the node serves.
 	first := must(f.admin.Ranges(bounded(t), nil, []byte{0}))(t)[0]
 	unled := &pb.Range{Id: 2, Start: first.End, Version: 2}
 	for _, store := range first.Voters {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -114,8 +115,17 @@ func TestFailingDiskHoldsNoReaderBackAndStopsTheShardWithAdvice(t *testing.T) {
 }
 
 func TestWhatTheJoinHasSealedIsNotConfirmedByARestart(t *testing.T) {
-	fs := vfs.NewMem()
-	s := open(t, fs)
+	cfg := open(t, vfs.NewMem()).cfg
+	cfg.FS, cfg.Timelines = vfs.NewMem(), timeline.Chain{}.Begin(1, 0).Raise(3, 30)
+	start := func() *Shard {
+		s, err := Open(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Restart(max(s.Head(), 1))
+		return s
+	}
+	s := start()
 	s.Advance(5)
 	s.RunAhead(20)
 	if err := errors.Join(s.Add(t.Context(), put(15)), s.Seal()); err != nil {
@@ -127,7 +137,7 @@ func TestWhatTheJoinHasSealedIsNotConfirmedByARestart(t *testing.T) {
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if s = open(t, fs); s.Head() != 20 || s.Confirmed(20) >= 15 || s.Confirmed(21) != 21 {
+	if s = start(); s.Head() != 20 || s.Confirmed(20) != 3 || s.Confirmed(21) != 21 {
 		t.Errorf("a new process has a log up to %d, and has confirmed up to %d, or %d once a store has spoken", s.Head(), s.Confirmed(20), s.Confirmed(21))
 	}
 }

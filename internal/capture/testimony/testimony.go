@@ -79,24 +79,24 @@ func Open(cfg Config) *Keeper {
 func (k *Keeper) Follow(source func(add func(*sequence.Batch)), take func(*sequence.Batch)) {
 	waiting := make(chan *sequence.Batch, maxWaiting)
 	var wg sync.WaitGroup
-	defer wg.Wait()
-	defer close(waiting)
 	wg.Go(func() {
-		for first := range waiting {
-			group := []*sequence.Batch{first}
-			for range len(waiting) {
-				group = append(group, <-waiting)
+		defer close(waiting)
+		source(func(b *sequence.Batch) {
+			if len(waiting) < maxWaiting && (!b.Named() || k.reserve(b.Bytes())) {
+				waiting <- b
 			}
-			for _, b := range k.keep(group) {
-				take(b)
-			}
-		}
+		})
 	})
-	source(func(b *sequence.Batch) {
-		if len(waiting) < maxWaiting && (!b.Named() || k.reserve(b.Bytes())) {
-			waiting <- b
+	for first := range waiting {
+		group := []*sequence.Batch{first}
+		for range len(waiting) {
+			group = append(group, <-waiting)
 		}
-	})
+		for _, b := range k.keep(group) {
+			take(b)
+		}
+	}
+	wg.Wait()
 }
 
 func (k *Keeper) reserve(bytes int) bool {
