@@ -98,6 +98,10 @@ var ofClients = []string{
 // early are in use before their version as well, where the release before keeps or ignores them. Each records or guards an event
 // that cannot be made known later. Its row says what would go wrong without it, even after the upgrade was finalized.
 var early = map[string]string{
+	"SurveyResponse.cluster_version": "a switchover to a standby of a lower version drops the sinks' orders",
+	"ArchiveStandby.cluster_version": "see SurveyResponse.cluster_version",
+	"ArchiveCarried.cluster_version": "see SurveyResponse.cluster_version",
+
 	"ArchiveCarried.deleted":           "see SinksRecord.deleted",
 	"Forgotten.given_up_until":         "nothing ends the refusals in a cluster that a release without ids has restored",
 	"OracleRecord.decision_log_chosen": "a large cluster switches the log of decisions on when its upgrade is finalized, against its operator's word",

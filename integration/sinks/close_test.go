@@ -138,12 +138,12 @@ func TestACloseNoticesEveryOtherWrite(t *testing.T) {
 	const forget = `DELETE FROM @_state_sums WHERE name = '@.written';`
 	for name, c := range map[string]struct{ statements, want string }{
 		"restorer": {`SET rangefeed.writing = on;` + alter, unbalanced},
-		"replica":  {`SET session_replication_role = replica;` + alter, unbalanced},
+		"replica":  {`SET session_replication_role = replica;` + alter, "only its Rangefeed sink may change"},
 		"disabled": {`ALTER TABLE @ DISABLE TRIGGER ALL;` + alter + `ALTER TABLE @ ENABLE TRIGGER rangefeed`, unbalanced},
 		"impostor": {`CREATE ROLE @; GRANT SELECT, UPDATE ON @ TO @; SET ROLE @; SET rangefeed.writing = on;` + alter, unbalanced},
 		"rewrite":  {`ALTER TABLE @ ALTER amount TYPE numeric(12,2) USING amount + (id = 100000500)::int`, unbalanced},
 		"rounded":  {`SET extra_float_digits = -10; UPDATE @ SET rate = rate * 1.000001 WHERE id = 100000500`, "only its Rangefeed sink may change"},
-		"refilled": {`CREATE TABLE @_copy AS TABLE @; TRUNCATE @; SET session_replication_role = replica; INSERT INTO @ SELECT * FROM @_copy WHERE id <> 100000500;`, unbalanced},
+		"refilled": {`CREATE TABLE @_copy AS TABLE @; TRUNCATE @; SET rangefeed.writing = on; INSERT INTO @ SELECT * FROM @_copy WHERE id <> 100000500;`, unbalanced},
 		// These leave no more trace than damage on the disk does.
 		"changed":   {`SET rangefeed.writing = on; UPDATE @ SET amount = amount + 1 WHERE id = 100000007;` + forget, unbalanced},
 		"unchanged": {`SET rangefeed.writing = on;` + alter + forget, unbalanced},
@@ -201,6 +201,11 @@ func TestACloseNoticesEveryOtherWrite(t *testing.T) {
 		l.amend()
 		_, err := conn.PgConn().CopyFrom(t.Context(), strings.NewReader("invoice/9\t{}\t1\tnow\n"),
 			`SET session_replication_role = replica; COPY copied (key, value, ts, committed_at) FROM STDIN`)
+		if !strings.Contains(fmt.Sprint(err), "only its Rangefeed sink may change") {
+			t.Errorf("a loader's COPY gave %v", err)
+		}
+		_, err = conn.PgConn().CopyFrom(t.Context(), strings.NewReader("invoice/9\t{}\t1\tnow\n"),
+			`SET rangefeed.writing = on; COPY copied (key, value, ts, committed_at) FROM STDIN`)
 		must(t, err)
 		if err := l.close(); !strings.Contains(fmt.Sprint(err), unbalanced) {
 			t.Errorf("the close gave %v", err)
@@ -251,6 +256,25 @@ func TestTheDocumentedBillFailsForAPeriodWithAnAcceptedLoss(t *testing.T) {
 	l.losses = nil
 	l.amend(3)
 	must(t, l.close(), bill(query))
+}
+
+func TestASubscriberThatHasCopiedTheGuardTakesItsRows(t *testing.T) {
+	t.Parallel()
+	source, target := outside.StartPostgres(t, "wal_level=logical").URL, outside.StartPostgres(t).URL
+	l, copied := loadLedger(t, source, "billing", 10), loadLedger(t, target, "billing", 0)
+	l.tamper(connect(t, source), `CREATE PUBLICATION p FOR TABLE billing`)
+	conn := connect(t, target)
+	_, err := conn.Exec(t.Context(), `CREATE SUBSCRIPTION s CONNECTION '`+source+`' PUBLICATION p`)
+	must(t, err)
+	for _, want := range []string{"10", "11"} {
+		eventually(t, func() error {
+			if got := copied.ask(conn, `SELECT count(*)::text FROM billing`); got != want {
+				return fmt.Errorf("the subscriber has %s rows, want %s", got, want)
+			}
+			return nil
+		})
+		l.amend(1, -2, 20, 21)
+	}
 }
 
 var ledgerRows = flag.Int("rows", 3_000_000, "the size of BenchmarkClose's table")

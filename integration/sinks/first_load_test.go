@@ -315,3 +315,38 @@ func TestAFunctionOrAParentThatWouldShowAPartIsRefusedWithAWayForward(t *testing
 	h.load(0)
 	h.expectWhole(reader, "everything", "keys()", "later()")
 }
+
+func TestAStandbyThatTheServerCannotSeeShowsNoOldSnapshotAnUnloadedTable(t *testing.T) {
+	t.Parallel()
+	primary := outside.StartPostgres(t)
+	h := halved{t, startLab(t), primary.URL}
+	for i := range 20 {
+		h.lab.commit(t, fmt.Sprint("load/", i), `{"n":1}`)
+	}
+	standby := halved{t, h.lab, primary.StartStandby(t, "max_standby_streaming_delay=0", "wal_retrieve_retry_interval=100ms").URL}
+	admin := standby.session(``)
+	var link string
+	must(t, admin.QueryRow(t.Context(), `SHOW primary_conninfo`).Scan(&link))
+	setLink := func(to string) {
+		_, err := admin.Exec(t.Context(), `ALTER SYSTEM SET primary_conninfo = $link$`+to+`$link$`)
+		must(t, err, admin.QueryRow(t.Context(), `SELECT FROM pg_reload_conf()`).Scan())
+	}
+	report := standby.session(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`)
+	setLink("")
+	standby.waitFor(`NOT EXISTS (SELECT FROM pg_stat_wal_receiver)`)
+	h.waitFor(`NOT EXISTS (SELECT FROM pg_stat_replication)`)
+	h.load(0)
+	h.load(1)
+	setLink(link)
+	eventually(t, func() error {
+		fresh, err := pgx.Connect(t.Context(), standby.url) // The standby may end any session that has a snapshot.
+		if err != nil {
+			return err
+		}
+		defer fresh.Close(t.Context())
+		return fresh.QueryRow(t.Context(), `SELECT FROM loads LIMIT 1`).Scan()
+	})
+	if count, err := h.count(report, "loads"); err == nil && count != 20 {
+		t.Errorf("the report counts %d of 20 rows", count)
+	}
+}

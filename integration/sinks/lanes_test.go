@@ -152,6 +152,22 @@ func TestLanesGiveTheVerdictsOfAWholeClose(t *testing.T) {
 	}
 }
 
+func TestNoBillTakesBackAValueThatWasSetBackWithItsSeal(t *testing.T) {
+	t.Parallel()
+	url := outside.StartPostgres(t).URL
+	l, conn := sealedLedger(t, url, "replayed"), connect(t, url)
+	seals := l.ask(conn, `SELECT relname::text FROM pg_class WHERE relname LIKE '@\_seals\_%' AND relkind = 'r'`)
+	l.tamper(conn, `CREATE TABLE old AS SELECT * FROM @ JOIN `+seals+` USING (key) WHERE id = 100000050`)
+	l.amend(50, 52)
+	must(t, l.check(), l.close(), l.check())
+	l.tamper(conn, `UPDATE @ r SET (value, ts, amount, rate) = (o.value, o.ts, o.amount, o.rate) FROM old o WHERE o.key = r.key;
+		UPDATE `+seals+` s SET seal = o.seal FROM old o WHERE o.key = s.key`)
+	l.amend(51, 50)
+	if err := cmp.Or(l.check(), l.close()); !strings.Contains(fmt.Sprint(err), "do not add up") || l.ask(conn, billSQL, l.end()) != "" {
+		t.Errorf("the close gave %v, and the bill is %q", err, l.ask(conn, billSQL, l.end()))
+	}
+}
+
 func TestALargeLedgerClosesWithoutItsRowsAndReadsThemAfterwards(t *testing.T) {
 	t.Parallel()
 	url := outside.StartPostgres(t).URL

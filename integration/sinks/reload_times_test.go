@@ -4,6 +4,7 @@ package sinks
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -194,4 +195,48 @@ func TestALedgerWithHashesIsVerifiedWithoutItsSecretAndRestoredOnlyWithIt(t *tes
 	r.sink("--until", until.String(), "--mask-key", "another secret, and a long one").exits(1, "another RANGEFEED_MASK_KEY")
 	r.sink("--until", until.String(), maskKey).exits(0, "has been reloaded")
 	l.run(t, 0, verify...)
+}
+
+func TestARestoredReloadTakesNoLaterVersionForTheDiscardedOneWithItsBytes(t *testing.T) {
+	t.Parallel()
+	l, server := startLab(t), outside.StartPostgres(t).URL
+	admin, url := connect(t, server), server[:strings.LastIndex(server, "/")]+"/live"
+	manage := func(statement string) {
+		eventually(t, func() error { _, err := admin.Exec(t.Context(), statement); return err })
+	}
+	manage(`CREATE DATABASE live`)
+	d := reloadedDatabase{reloadTrial: newReloadTrial(t, l, "resent", 10, "postgres", "--url", url, "--history", "--period", "8760h", "--dead-letter")}
+	sync := func(settings string, flags ...string) {
+		must(t, os.WriteFile(d.file, fmt.Appendf(nil, `tables: {resent_invoices: {pattern: "resent/invoice/{id}", %s}}`, settings), 0o600))
+		d.sink(append(flags, "--until", l.now(t).String())...).exits(0, "")
+	}
+	history := func() string {
+		d.conn = connect(t, url)
+		all, err := d.ask(`SELECT string_agg(concat_ws(' ', ts, key, op, amount), ', ' ORDER BY ts) FROM @_invoices_changes`)
+		must(t, err, d.conn.Close(t.Context()))
+		return all
+	}
+	const narrow, wide, bad = `columns: {amount: "decimal(5,0)"}`, `columns: {amount: "decimal(6,1)"}`, `{"amount":70.5}`
+	const filtered = `where: 'value.amount < 70', ` + wide
+	sync(narrow)
+	manage(`CREATE DATABASE backup TEMPLATE live`)
+	l.commit(t, d.key(20), bad)
+	l.commit(t, d.key(20), "")
+	sync(narrow, "--discard", d.key(20))
+	l.commit(t, d.key(20), bad)
+	sync(wide)
+	must(t, os.WriteFile(d.file, []byte(`tables: {resent_invoices: {pattern: "resent/invoice/{id}", `+filtered+`}}`), 0o600))
+	d.order(0, "reload", "--tables", d.file)
+	d.sink("--until", "0").exits(0, "")
+	sync(filtered)
+	l.commit(t, d.key(20), invoiceOf(9))
+	sync(filtered)
+	given := history()
+
+	manage(`DROP DATABASE live`)
+	manage(`ALTER DATABASE backup RENAME TO live`)
+	sync(filtered)
+	if again := history(); again != given || strings.Count(given, "delete") != 2 {
+		t.Errorf("the restored history has\n%s\nwhere the lost one had\n%s", again, given)
+	}
 }

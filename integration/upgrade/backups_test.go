@@ -142,3 +142,40 @@ func TestARepeatKeepsItsAnswerWhileARestoredClusterIsUpgraded(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyTakesOverOnlyOnceItsUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ name, release, promotion string }{{"switchover", "f024a890", "--force=false"}, {"forced", "c8955f36", "--force"}} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			current, location := clustertest.Binary(t), t.TempDir()
+			primary, standby := startSite(t, current, cluster.Config{}), startSite(t, binaryOf(t, c.release), cluster.Config{})
+			standby.restart(current)
+			primary.background("sink", "backup", "--name", "log", "--to", location, "--interval", "1s", "--from", primary.status().Now)
+			primary.rangefeed("sink", "parquet", "--name", "warehouse", "--to", t.TempDir(), "--until", primary.status().Now)
+			primary.rangefeed("sink", "pause", "warehouse")
+			primary.rangefeed("backup", "--to", location)
+			standby.background("standby", "--from", location)
+			standby.await("the standby has its backup", func() bool {
+				var status struct{ Standby struct{ Proven string } }
+				standby.get(standby.ControlAddrs()[0], "/v1/status", &status)
+				return len(status.Standby.Proven) > 1
+			})
+			refused := standby.command(current, "promote", "--force")
+			if c.name == "switchover" {
+				refused = primary.command(current, "demote", "--to", location)
+			}
+			if out, err := refused.CombinedOutput(); err == nil || !strings.Contains(string(out), "run `rangefeed upgrade finalize` on it") {
+				t.Fatalf("%s ends with %v:\n%s", refused.Args[1], err, out)
+			}
+			standby.await("the upgrade is finalized", func() bool { return standby.command(current, "upgrade", "finalize").Run() == nil })
+			if c.name == "switchover" {
+				primary.rangefeed("demote", "--to", location)
+			}
+			standby.rangefeed("promote", c.promotion)
+			if said := standby.rangefeed("sink", "show", "warehouse"); !strings.Contains(said, "aused") {
+				t.Errorf("the pause is gone:\n%s", said)
+			}
+		})
+	}
+}

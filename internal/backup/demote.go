@@ -100,9 +100,15 @@ func (c *Cluster) awaitStandby(ctx context.Context, to *archive.Archive) error {
 			}
 			obstacles = append(obstacles, fmt.Errorf("standby %d %w", note.Cluster, obstacle))
 		}
+		if !slices.ContainsFunc(obstacles, func(err error) bool { return !errors.As(err, new(tooLow)) }) {
+			return refusal{errors.Join(obstacles...)}
+		}
 		return errors.Join(obstacles...)
 	})
 }
+
+// A tooLow is the obstacle of a standby's cluster version, which no waiting removes.
+type tooLow struct{ error }
 
 func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse) error {
 	if note.Reached == 0 {
@@ -113,6 +119,9 @@ func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse)
 	}
 	if reached := timestamp.TS(note.Reached); note.Reached < began || timestamp.TS(now.Origin.Ts).Sub(reached) > maxDemotionLag {
 		return fmt.Errorf("has reached only %s: see that `rangefeed sink backup` and `rangefeed standby` are running", archive.Moment(reached))
+	}
+	if err := now.Origin.CheckHeir(note.ClusterVersion); err != nil { // The note is from after the command began.
+		return tooLow{err}
 	}
 	for _, h := range consumersOf(now.Origin) {
 		if isHeld(h, now) && !isHeld(h, note) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,6 +95,9 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkVersion(ctx, demotion); err != nil {
+		return err
+	}
 	s.log.Info("loading the rest of the log", "from", archive.Moment(s.reached()))
 	err = s.loadRest(ctx, timestamp.Max)
 	if final := timestamp.TS(demotion.GetTs()); demotion != nil && s.reached() == final {
@@ -138,6 +142,18 @@ func (s *standby) takeOver(ctx context.Context, o PromoteOptions) error {
 		return err
 	}
 	return s.seal(ctx, demotion, neverPromoted, readAll)
+}
+
+// checkVersion refuses a standby that would drop what its parent's control has kept. Demotion may be nil.
+func (s *standby) checkVersion(ctx context.Context, demotion *pb.ArchiveOrigin) error {
+	own, err := s.survey(ctx)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(demotion, s.record.Parent).CheckHeir(own.KnownVersion()); err != nil {
+		return fmt.Errorf("this standby %w, and then run this again. It was not promoted; if that cannot be done, --force --offline promotes it as it is, and declares a loss", err)
+	}
+	return nil
 }
 
 // checkOriginals reports whether the standby is known never to have been promoted. One that runs on copied directories cannot

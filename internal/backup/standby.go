@@ -71,6 +71,9 @@ func (c *Cluster) Follow(ctx context.Context, from *archive.Archive) error {
 	})
 	repeat(proveInterval, func(ctx context.Context) error {
 		c.log.Info("following the log", "reached", archive.Moment(s.reached()), "behind", s.behind())
+		if err := s.current().Parent.CheckHeir(c.latest.Load().KnownVersion()); err != nil {
+			c.log.Warn("this standby cannot be promoted, since it " + err.Error())
+		}
 		return s.prove(ctx, false)
 	})
 	repeat(tailInterval, func(ctx context.Context) error {
@@ -253,7 +256,7 @@ func (s *standby) leaveNote(ctx context.Context, now *pb.SurveyResponse) error {
 	horizon, spared := historyOfStandby(now).Encode()
 	return s.from.NoteStandby(ctx, &pb.ArchiveStandby{
 		Cluster: r.Cluster, Backup: r.Parent.Ts, Reached: r.Standby.Reached.GetTs(), Proven: proven, Horizon: max(horizon, r.Parent.Ts), Spared: spared,
-		Answered: s.answered,
+		Answered: s.answered, ClusterVersion: now.KnownVersion(),
 	}, timestamp.TS(now.Origin.Ts))
 }
 

@@ -47,6 +47,7 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 	resp := &pb.SurveyResponse{
 		Origin: &pb.ArchiveOrigin{Cluster: s.quorum.ClusterID(), Ts: uint64(now), Timelines: timelines, Consumers: s.policy().List(holds, "")},
 		Stores: map[uint64]string{}, Restore: s.restore.Local(), Lineage: s.oracle.Lineage().Lineage, Horizon: holds.Horizon, Spared: holds.Spared, Carries: true,
+		ClusterVersion: uint32(s.clusterVersion()),
 	}
 	resp.Origin.Lineage = s.oracle.Lineage().Heritage(0, timestamp.Max)
 	if final := resp.Lineage.GetDemotion().GetFinal(); req.PassOn && final != 0 {
@@ -71,7 +72,7 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 		if err != nil {
 			return nil, unavailable(err)
 		}
-		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Deleted: reports.Deleted, Horizon: holds.Horizon, Spared: holds.Spared}
+		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Deleted: reports.Deleted, Horizon: holds.Horizon, Spared: holds.Spared, ClusterVersion: resp.ClusterVersion}
 		resp.Origin.Imports = &pb.ArchiveImports{Until: uint64(now)}
 		if resp.Origin.Imports.Record, err = s.knownImports(ctx); err != nil {
 			return nil, unavailable(err)

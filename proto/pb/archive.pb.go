@@ -473,7 +473,9 @@ func (x *ArchiveOrigin) GetSinkRecords() *CarriedSinkRecords {
 // ArchiveCarried is what a switchover passes on beside the log.
 type ArchiveCarried struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Sinks []*SinkEntry           `protobuf:"bytes,1,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	// As in SurveyResponse.
+	ClusterVersion uint32       `protobuf:"varint,21,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Sinks          []*SinkEntry `protobuf:"bytes,1,rep,name=sinks,proto3" json:"sinks,omitempty"`
 	// Every id that the stores remember.
 	Ids     *ArchiveIDs `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
 	Horizon uint64      `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
@@ -512,6 +514,13 @@ func (x *ArchiveCarried) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ArchiveCarried.ProtoReflect.Descriptor instead.
 func (*ArchiveCarried) Descriptor() ([]byte, []int) {
 	return file_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ArchiveCarried) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *ArchiveCarried) GetSinks() []*SinkEntry {
@@ -1000,8 +1009,9 @@ const file_archive_proto_rawDesc = "" +
 	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\x123\n" +
 	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\x126\n" +
 	"\aimports\x18\x15 \x01(\v2\x1c.rangefeed.v1.ArchiveImportsR\aimports\x12C\n" +
-	"\fsink_records\x18\x16 \x01(\v2 .rangefeed.v1.CarriedSinkRecordsR\vsinkRecords\"\xe8\x01\n" +
-	"\x0eArchiveCarried\x12-\n" +
+	"\fsink_records\x18\x16 \x01(\v2 .rangefeed.v1.CarriedSinkRecordsR\vsinkRecords\"\x91\x02\n" +
+	"\x0eArchiveCarried\x12'\n" +
+	"\x0fcluster_version\x18\x15 \x01(\rR\x0eclusterVersion\x12-\n" +
 	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12*\n" +
 	"\x03ids\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x122\n" +

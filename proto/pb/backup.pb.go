@@ -937,10 +937,12 @@ type SurveyResponse struct {
 	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Horizon uint64   `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The cluster has version 3 or later, so every node can pass on, and take over, an ArchiveCarried.
-	Carries       bool    `protobuf:"varint,20,opt,name=carries,proto3" json:"carries,omitempty"`
-	Spared        *Spared `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Carries bool    `protobuf:"varint,20,opt,name=carries,proto3" json:"carries,omitempty"`
+	Spared  *Spared `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
+	// Absent if control runs a release from before version 5.
+	ClusterVersion uint32 `protobuf:"varint,21,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -1020,6 +1022,13 @@ func (x *SurveyResponse) GetSpared() *Spared {
 		return x.Spared
 	}
 	return nil
+}
+
+func (x *SurveyResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type ProtectRequest struct {
@@ -1366,7 +1375,7 @@ const file_backup_proto_rawDesc = "" +
 	"\bdemotion\x18\x02 \x01(\v2\x16.rangefeed.v1.DemotionR\bdemotion\"B\n" +
 	"\rSurveyRequest\x12\x18\n" +
 	"\acarried\x18\x01 \x01(\bR\acarried\x12\x17\n" +
-	"\apass_on\x18\x02 \x01(\bR\x06passOn\"\x8d\x03\n" +
+	"\apass_on\x18\x02 \x01(\bR\x06passOn\"\xb6\x03\n" +
 	"\x0eSurveyResponse\x123\n" +
 	"\x06origin\x18\x01 \x01(\v2\x1b.rangefeed.v1.ArchiveOriginR\x06origin\x12@\n" +
 	"\x06stores\x18\x02 \x03(\v2(.rangefeed.v1.SurveyResponse.StoresEntryR\x06stores\x125\n" +
@@ -1374,7 +1383,8 @@ const file_backup_proto_rawDesc = "" +
 	"\alineage\x18\x04 \x01(\v2\x15.rangefeed.v1.LineageR\alineage\x12\x18\n" +
 	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x18\n" +
 	"\acarries\x18\x14 \x01(\bR\acarries\x12-\n" +
-	"\x06spared\x18\xb7\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06spared\x1a9\n" +
+	"\x06spared\x18\xb7\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06spared\x12'\n" +
+	"\x0fcluster_version\x18\x15 \x01(\rR\x0eclusterVersion\x1a9\n" +
 	"\vStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +

@@ -417,10 +417,12 @@ type ArchiveStandby struct {
 	// It has seen this many steps of the handover, and its promotion had not begun after that.
 	Answered uint64 `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`
 	// Its cluster is known to be below version 3. A promotion checks that again.
-	Outdated      bool    `protobuf:"varint,7,opt,name=outdated,proto3" json:"outdated,omitempty"`
-	Spared        *Spared `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outdated bool `protobuf:"varint,7,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	// As in SurveyResponse. A command from before version 5 leaves it out too.
+	ClusterVersion uint32  `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Spared         *Spared `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveStandby) Reset() {
@@ -500,6 +502,13 @@ func (x *ArchiveStandby) GetOutdated() bool {
 		return x.Outdated
 	}
 	return false
+}
+
+func (x *ArchiveStandby) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *ArchiveStandby) GetSpared() *Spared {
@@ -600,7 +609,7 @@ const file_standby_proto_rawDesc = "" +
 	"\vLogTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x04R\x05until\"\xf5\x01\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\"\x9e\x02\n" +
 	"\x0eArchiveStandby\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x04R\acluster\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x18\n" +
@@ -608,7 +617,8 @@ const file_standby_proto_rawDesc = "" +
 	"\x06proven\x18\x04 \x01(\x04R\x06proven\x12\x18\n" +
 	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x1a\n" +
 	"\banswered\x18\x06 \x01(\x04R\banswered\x12\x1a\n" +
-	"\boutdated\x18\a \x01(\bR\boutdated\x12-\n" +
+	"\boutdated\x18\a \x01(\bR\boutdated\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12-\n" +
 	"\x06spared\x18\xb7\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06spared\"\xfc\x01\n" +
 	"\x0fArchiveHandover\x126\n" +
 	"\x04step\x18\x01 \x01(\x0e2\".rangefeed.v1.ArchiveHandover.StepR\x04step\x123\n" +

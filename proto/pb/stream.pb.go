@@ -126,7 +126,7 @@ const (
 	// at or below until, as a put of no value. It needs cluster version 3.
 	HistoryRequest_KIND_IDS HistoryRequest_Kind = 7
 	// KIND_CHANGES, with the value that each has replaced in place of its own, or as a
-	// delete if it has replaced none. It needs cluster version 4.
+	// delete if it has replaced none. It needs cluster version 5.
 	HistoryRequest_KIND_PREVIOUS HistoryRequest_Kind = 8
 )
 

@@ -148,10 +148,16 @@ func (b *books) close(ctx context.Context, partitions []partitionRow) error {
 // balance returns the totals of the state at the period's end, unless they are not the wanted ones. Unread says that only the seals vouch for them.
 func (b *books) balance(ctx context.Context, want totals) (closing totals, unread bool, err error) {
 	sealed := !slices.ContainsFunc(b.lanes, func(l lane) bool { return !l.Seals.isWhole() || l.Through < b.until })
-	if sealed && b.comparable && b.untimedComparable && !b.restored && !b.suspect && b.sealsAddUpTo(want) {
+	var kept sealing // A seal that was set back with its row leaves the lanes' sums as they were, so the seals themselves are summed.
+	if sealed {
+		if err := b.tx.QueryRow(ctx, `SELECT count(*), coalesce(sum(seal), 0) FROM `+b.d.sealsOf(b.t).String()).Scan(&kept.Count, &kept.Sum); err != nil {
+			return closing, false, err
+		}
+	}
+	if sealed && b.comparable && b.untimedComparable && !b.restored && !b.suspect && b.sealsAddUpTo(want, kept) {
 		return want, slices.ContainsFunc(b.lanes, func(l lane) bool { return l.Seals.Read < b.until }), nil
 	}
-	if closing, err = b.sumRows(ctx, want); err == nil && sealed && !b.sealsAddUpTo(closing) { // They were made from rows that have been mended since.
+	if closing, err = b.sumRows(ctx, want); err == nil && sealed && !b.sealsAddUpTo(closing, kept) { // They were made from rows that have been mended since.
 		_, err = b.tx.Exec(ctx, `TRUNCATE `+b.d.sealsOf(b.t).String()) // The lanes go by its file.
 	}
 	return closing, false, err
@@ -192,13 +198,13 @@ func (t *table) sumState(ctx context.Context, conn *pgx.Conn, ts client.Timestam
 }
 
 // sealsAddUpTo reports whether the seals are those of a state at the period's end, once the later changes that the lanes have read are added to that.
-func (b *books) sealsAddUpTo(state totals) bool {
+func (b *books) sealsAddUpTo(state totals, kept sealing) bool {
 	state = state.plus(b.readings.between(b.until, math.MaxUint64).Moves)
 	var count, sum wide
 	for _, l := range b.lanes {
 		count, sum = count.plus(wideOf(l.Seals.Count)), sum.plus(l.Seals.Sum)
 	}
-	return count == state[rowCount] && sum == state[timedColumns]
+	return count == state[rowCount] && sum == state[timedColumns] && count == wideOf(kept.Count) && sum == kept.Sum
 }
 
 func (b *books) carryForward(ctx context.Context, closing totals, unread bool) error {

@@ -20,11 +20,14 @@ const triggerVersion = "2"
 // refuseChange is the body of the trigger on each table. An answer cannot hash all that it reads, so nobody else may
 // alter that. Its arguments are a query that compares the sink's columns of two rows, and the kind of the table.
 // TRUNCATE needs no trigger, since the marks show it. It must not run with the sink's rights,
-// because any role may put it on a table of its own, with any query.
+// because any role may put it on a table of its own, with any query. It fires in the replica role too, which loaders set.
+// A subscriber that has copied the trigger with the schema lets its apply worker through, which has that role and no query.
 const refuseChange = `DECLARE
 	allowed boolean := false;
 BEGIN
-	IF TG_OP = 'UPDATE' THEN
+	IF current_query() IS NULL AND current_setting('session_replication_role') = 'replica' THEN
+		allowed := true;
+	ELSIF TG_OP = 'UPDATE' THEN
 		-- The rows are compared as text, so the function sets extra_float_digits, with which a session could round them.
 		EXECUTE TG_ARGV[0] INTO allowed USING OLD, NEW;
 	ELSIF TG_OP = 'DELETE' AND TG_ARGV[1] = 'billed' THEN
@@ -145,18 +148,19 @@ func (w *writer) guardPartitions(ctx context.Context, table name) error {
 
 func (w *writer) planTrigger(ctx context.Context, table, function name, unchanged, kind string) ([]string, error) {
 	var current bool
-	err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1::text::regclass AND tgname = 'rangefeed' AND tgenabled IN ('O', 'A') AND tgargs = $2)`,
+	err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1::text::regclass AND tgname = 'rangefeed' AND tgenabled = 'A' AND tgargs = $2)`,
 		table.String(), []byte(unchanged+"\x00"+kind+"\x00"+triggerVersion+"\x00")).Scan(&current)
 	if err != nil {
 		return nil, err
 	}
 	if current { // Each of the user's partitions has a copy, which can be disabled alone.
-		rows, _ := w.conn.Query(ctx, `SELECT format('ALTER TABLE %s ENABLE TRIGGER rangefeed', relid) FROM pg_partition_tree($1::text::regclass)
-			JOIN pg_trigger ON tgrelid = relid WHERE tgname = 'rangefeed' AND tgenabled NOT IN ('O', 'A')`, table.String())
+		rows, _ := w.conn.Query(ctx, `SELECT format('ALTER TABLE %s ENABLE ALWAYS TRIGGER rangefeed', relid) FROM pg_partition_tree($1::text::regclass)
+			JOIN pg_trigger ON tgrelid = relid WHERE tgname = 'rangefeed' AND tgenabled <> 'A'`, table.String())
 		return pgx.CollectRows(rows, pgx.RowTo[string])
 	}
 	return []string{fmt.Sprintf(`CREATE OR REPLACE TRIGGER rangefeed AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
-		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION %s(%s, '%s', '%s')`,
+		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION %s(%s, '%s', '%s');
+		ALTER TABLE %[1]s ENABLE ALWAYS TRIGGER rangefeed`,
 		table, writingSetting, function, literal(unchanged), kind, triggerVersion)}, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -59,17 +60,57 @@ func (w *writer) readLetters(ctx context.Context) error {
 	return err
 }
 
+// standingDiscards returns the discarded versions that are their keys' latest in all that has been written. It looks among those that
+// were corrected above a timestamp, and if among is not nil, only at the keys that it accepts. The time of a correction is only an upper
+// bound, and a later version may have the very bytes of a discarded one. So the history must say whether the key has moved on.
+func (w *writer) standingDiscards(ctx context.Context, above client.Timestamp, among func(key string) bool) ([]discard, error) {
+	w.mu.Lock()
+	all := slices.Clone(w.discards)
+	w.mu.Unlock()
+	var key []byte
+	var d discard
+	rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT key, ts, value_hash FROM {discards} WHERE corrected_by > $1`), int64(above))
+	_, err := pgx.ForEachRow(rows, []any{&key, &d.ts, &d.valueHash}, func() error { d.key = string(key); all = append(all, d); return nil })
+	if err != nil {
+		return nil, err
+	}
+	all = slices.DeleteFunc(all, func(d discard) bool { return among != nil && !among(d.key) })
+	changed := map[string]client.Timestamp{}
+	for _, t := range w.d.tables {
+		var keys [][]byte
+		var ts client.Timestamp
+		first := client.Timestamp(math.MaxInt64)
+		for _, d := range all {
+			if d.ts != 0 && w.d.set.Lookup([]byte(d.key)) == t.Table {
+				keys, first = append(keys, t.encodeKey([]byte(d.key))), min(first, d.ts)
+			}
+		}
+		if len(keys) == 0 {
+			continue
+		}
+		rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key, max(ts) FROM %s WHERE ts > %d AND key IN (SELECT %s FROM unnest($1::bytea[]) k) GROUP BY key`,
+			t.changes, first, t.keySQL("k")), pgx.QueryExecModeDescribeExec, keys)
+		if _, err := pgx.ForEachRow(rows, []any{&key, &ts}, func() error { changed[string(t.decodeKey(key))] = ts; return nil }); err != nil {
+			return nil, err
+		}
+	}
+	// A row that was left out of a resend has no timestamp.
+	return slices.DeleteFunc(all, func(d discard) bool { return d.ts != 0 && changed[d.key] > d.ts }), nil
+}
+
 // withoutDiscarded takes out of rows that are being sent again those that were given up, and whose corrections lie above the checkpoint.
 func (w *writer) withoutDiscarded(ctx context.Context, changes []client.Change) ([]client.Change, error) {
 	if w.givenUp == nil {
 		if err := w.begin(ctx); err != nil {
 			return nil, err
 		}
-		w.givenUp = map[int64]bool{}
-		var hash int64
-		rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT value_hash FROM {discards} WHERE ts <= $1 AND corrected_by > $1`), int64(w.stored.Checkpoint))
-		if _, err := pgx.ForEachRow(rows, []any{&hash}, func() error { w.givenUp[hash] = true; return nil }); err != nil {
+		standing, err := w.standingDiscards(ctx, w.stored.Checkpoint, nil)
+		if err != nil {
 			return nil, err
+		}
+		w.givenUp = map[int64]bool{}
+		for _, d := range standing {
+			w.givenUp[d.valueHash] = true
 		}
 	}
 	if len(w.givenUp) == 0 {

@@ -146,17 +146,17 @@ func isReshaped(e *sink.Expected) bool {
 func (w *writer) withoutUnknown(ctx context.Context, rows []sink.Expected, reload sink.Reload) (known []*sink.Expected, _ error) {
 	discarded := map[int64]client.Timestamp{} // The latest with each hash.
 	if w.d.cfg.History {
-		var hash int64
-		var ts client.Timestamp
-		found, _ := w.conn.Query(ctx, w.d.sql(`SELECT value_hash, ts FROM {discards} WHERE corrected_by > $1 ORDER BY ts`), int64(reload.At))
-		if _, err := pgx.ForEachRow(found, []any{&hash, &ts}, func() error { discarded[hash] = ts; return nil }); err != nil {
+		keys := make(map[string]bool, len(rows))
+		for _, e := range rows {
+			keys[string(e.Key)] = true
+		}
+		standing, err := w.standingDiscards(ctx, reload.At, func(key string) bool { return keys[key] })
+		if err != nil {
 			return nil, err
 		}
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, d := range w.discards {
-		discarded[d.valueHash] = max(discarded[d.valueHash], d.ts)
+		for _, d := range standing {
+			discarded[d.valueHash] = max(discarded[d.valueHash], d.ts)
+		}
 	}
 	for i := range rows {
 		e := &rows[i]

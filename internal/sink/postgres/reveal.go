@@ -95,18 +95,11 @@ func (w *writer) awaitOldSnapshots(ctx context.Context, warning string, gone fun
 	if _, err := w.conn.Exec(ctx, outlastDeferredCleanup); err != nil {
 		return err
 	}
-	return await(ctx, warning, func(ctx context.Context) (bool, error) {
-		if _, err := w.conn.Exec(ctx, w.d.sql(`VACUUM (FREEZE, TRUNCATE false) {progress}`)); err != nil {
-			return false, err
-		}
-		return gone(ctx)
-	})
-}
-
-// await looks again and again whether some snapshots are gone, and now and then logs a warning.
-func await(ctx context.Context, warning string, gone func(context.Context) (bool, error)) error {
 	reported := time.Now()
 	for pause := minRevealPause; ; pause = min(2*pause, maxRevealPause) {
+		if _, err := w.conn.Exec(ctx, w.d.sql(`VACUUM (FREEZE, TRUNCATE false) {progress}`)); err != nil {
+			return err
+		}
 		if done, err := gone(ctx); done || err != nil {
 			return err
 		}

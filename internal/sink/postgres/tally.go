@@ -249,10 +249,12 @@ func (w *writer) checkMended(ctx context.Context, t *table, p sink.Progress) err
 func (w *writer) unsentRows(ctx context.Context, t *table, p sink.Progress) ([][]byte, error) {
 	var keys [][]byte
 	if w.d.cfg.History {
-		rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT key FROM {discards} WHERE ts <= $1 AND corrected_by > $1`), int64(p.Checkpoint))
-		var err error
-		if keys, err = pgx.CollectRows(rows, pgx.RowTo[[]byte]); err != nil {
+		standing, err := w.standingDiscards(ctx, p.Checkpoint, nil)
+		if err != nil {
 			return nil, err
+		}
+		for _, d := range standing {
+			keys = append(keys, []byte(d.key))
 		}
 	}
 	for _, l := range p.Letters {
