@@ -61,7 +61,7 @@ func TestALedgerClosesNoPeriodAcrossARestoreUntilItAcceptsTheLoss(test *testing.
 	}
 	t.exec(t, `DROP TABLE lossy_period_losses`) // The tables of an earlier release lack it.
 	t.start("--until", until, "--accept-loss", loss.ID).expectExit(t, 1, "had stored by "+loss.Until.String())
-	t.start("--until", until, "--accept-loss", loss.ID, "--discards-repeated", loss.Until.String()).expectExit(t, 0, "")
+	t.start("--until", until, "--accept-loss", loss.ID+",bills-"+loss.Until.String(), "--discards-repeated", loss.Until.String()).expectExit(t, 0, "")
 	if closed, rows := count(closedInLoss, int64(loss.Until)), count(`SELECT count(*) FROM `+t.invoices); closed == 0 || rows != 2 {
 		t.Fatalf("%d periods have closed after the loss, and the table has %d rows", closed, rows)
 	}

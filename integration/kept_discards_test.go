@@ -140,7 +140,7 @@ func TestADatabaseThatHasCountedWhatItsCopyDiscardedIsRefused(test *testing.T) {
 	t.widen()
 	t.sync(0, "")
 	t.declare("carrier: text", "amount: decimal(12,2)")
-	copied.sync(0, "discarding", "--discard", t.invoice(1))
+	copied.sync(1, "it was closed before, with other answers", "--discard", t.invoice(1))
 	t.widen()
 	t.sync(1, "has counted the version "+copied.lastDiscarded())
 	t.sync(0, "", "--forget-discards")

@@ -11,6 +11,11 @@ import (
 	"time"
 )
 
+// passForAnother makes the cluster take the database for another ledger of its name. So the cluster knows none of its columns or tables, as before cluster version 5.
+func (t billingTrial) passForAnother() {
+	t.exec(t, t.named(`UPDATE @_progress SET progress = progress || jsonb_build_object('orders_from', '`+t.lab.now(t).String()+`')`))
+}
+
 // reuseAColumnsName leaves the backup "gross", in which amount means something else than it does now.
 // A name that was dropped is refused, but a restore of all tables from before the column forgets it.
 func reuseAColumnsName(t billingTrial, sync func(), tables ...string) {
@@ -25,6 +30,7 @@ func reuseAColumnsName(t billingTrial, sync func(), tables ...string) {
 	sync()
 	t.save("gross", tables...)
 	t.putBack("bare", all...)
+	t.passForAnother()
 	t.declare("carrier: text", "amount: decimal(12,2) from value.net")
 	sync()
 	t.expect("amount", 1, "90.00", 2, "90.00")
@@ -105,6 +111,7 @@ func earlierColumnAfterAMigration(t billingTrial) {
 	t.save("bare", all...)
 	for _, field := range []string{"negated", "swapped", "amount"} {
 		t.putBack("bare", all...)
+		t.passForAnother()
 		t.declare("carrier: text", "amount: decimal(12,2) from value."+field)
 		t.pause()
 		t.save(field, all...)

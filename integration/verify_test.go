@@ -38,17 +38,19 @@ func TestVerifyProvesAPeriodWhoseHistoryIsGone(test *testing.T) {
 	// Whoever can edit the rows can edit the sums and the functions too, so none of those may count.
 	t.save("sound", "invoices", "invoices_changes", "closed_periods")
 	t.exec(t, `CREATE OR REPLACE FUNCTION proved_is_closed(timestamptz, text, boolean) RETURNS boolean LANGUAGE sql AS 'SELECT true'; DELETE FROM proved_state_sums`)
-	const changes, state = "previous values or the state at its end are not those", "typed columns, or a value in its state, are not those"
+	const changes, typed = "previous values or the state at its end are not those", "and the values do not add up"
 	forgeries := []struct{ edit, saying string }{
-		{`UPDATE @_invoices_changes SET amount = 10120 WHERE amount = 120`, "and the values do not add up"},
+		{`UPDATE @_invoices_changes SET amount = 10120 WHERE amount = 120`, typed},
 		{`UPDATE @_invoices_changes SET amount = 1, value = '{"carrier":"acme","amount":1}' WHERE amount = 120`, changes},
 		{`UPDATE @_invoices_changes SET before_amount = 1, before = '{"carrier":"acme","amount":1}' WHERE amount = 120`, changes},
-		{`UPDATE @_invoices_changes SET before_amount = 1 WHERE amount = 120`, state},
+		{`UPDATE @_invoices_changes SET before_amount = 1 WHERE amount = 120`, typed},
 		{`DELETE FROM @_invoices_changes WHERE amount = 120`, changes},
 		{`DELETE FROM @_invoices WHERE id = 2`, changes},
-		{`UPDATE @_invoices SET amount = -5, value = value || '{"amount":-5}' WHERE id = 2`, state},
-		{`UPDATE @_invoices SET amount = 6 WHERE id = 2`, state},
+		{`UPDATE @_invoices SET amount = -5, value = value || '{"amount":-5}' WHERE id = 2`, changes},
+		{`UPDATE @_invoices SET amount = 6 WHERE id = 2`, typed},
 		{`UPDATE @_closed_periods SET refused = 1`, changes},
+		{`UPDATE @_closed_periods SET count = count + 1`, changes},
+		{`UPDATE @_closed_periods SET digest = '0000000000000001'`, changes},
 	}
 	for _, c := range forgeries {
 		t.tamper(t, t.named(c.edit))
@@ -78,6 +80,11 @@ func TestVerifyOutlastsEditsResendsAndTheClustersOwnCopy(test *testing.T) {
 		t.verify(end, 1, "and the values do not add up")
 		t.tamper(t, undo)
 	}
+
+	// Only the receipt sees a sign that has changed in a value and its column alike.
+	t.tamper(t, `UPDATE kept_invoices SET amount = -amount, value = value || jsonb_build_object('amount', -amount::int) WHERE id = 2`)
+	t.verify(end, 1, "the state at its end are not those")
+	t.tamper(t, `UPDATE kept_invoices SET amount = -amount, value = value || jsonb_build_object('amount', -amount::int) WHERE id = 2`)
 
 	// So many periods follow that the cluster folds this one's receipt into a block.
 	last := t.lastClosed()

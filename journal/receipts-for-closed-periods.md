@@ -19,12 +19,44 @@ Control's record of the sinks is one write of etcd, and backups, their logs and 
 
 None of the others was built. Control only appends, and only for the sink's latest owner. The sink copies the cluster's receipts over its own, so a restored database gets back those that it has lost.
 
-A close does not wait for the cluster, or an outage of control would hold up the bills. So there is a moment in which the only receipt is the database's, and `sink verify` prints when the cluster took it.
+## Receipts as a guard
+
+At first a close did not wait for the cluster, and a second close dropped its receipt unread. Outside tests then changed closed bills in five ways: with a wrong column or secret after a restore,
+and with an order or a discard that a rebuild, a forced promotion or an outdated backup location had lost. A guard for each would have missed the next. From cluster version 5 on there are two rules instead.
+
+1. **The cluster has the receipt before the close commits, and the first receipt stands.** A close that differs stops.
+2. **A period that ended before the cluster may have lost its record, and has no receipt, stops too.** That time is `Lineage.SinksUnknown`, which the cluster already kept for discards.
+
+Both have the same way forward: an id for `--accept-loss`, which closes the periods with a mark, so that their queries fail until the reader accepts it too.
+
+| Option | Verdict |
+|---|---|
+| Make each close wait for the backup log | A stopped log would stop all bills, and an outdated copy of a location would still pass |
+| Mark the unchecked periods under the id of the disaster's own loss | It saves a step. But the operator would never hear that a later backup of the database gives exact bills |
+| Spare a database that has not been restored, by its system identifier and timeline | A disk snapshot has the same ones, and is likely in just such a disaster |
+| **Ask whenever the cluster cannot know** | Chosen. A sound ledger that was behind at the disaster is asked too |
+
+The audit already needed the cluster, so the wait for it holds up no bill that would otherwise have closed. It is bounded by five seconds, since the close holds locks.
+
+A period whose receipt has been folded cannot be compared alone. It closes with a mark, which goes when the last period of its block shows the digest to be the same.
+A full record must not stop bills, so control drops the oldest receipts of the largest ledger, and notes that as a gap of rule 2.
+
+## Whose receipts they are
+
+They were kept by the sink's name, so a new database under a deleted name spoiled the old one's. A destination's origin could not serve, since each partition has its own and a split replaces it.
+The id is partition 0's start and the time of its creation, which every split and every existing backup has. The first ledger to give an id takes over what was kept under its name since it was created.
 
 ## What a receipt covers
 
-It must stay the same through everything that a ledger may rightly do later. So its digest has the changes, the previous values and the state's values, and leaves out typed columns, the timestamps of rows that may be sent again, and tables that were empty.
-A second digest has the typed columns, and counts while the columns are those of the close. After an edit of the file, `sink verify` works the typed columns out from the values instead.
+It must stay the same through everything that a ledger may rightly do, or rule 1 would stop sound ledgers. The first form did not: a cured letter, a table that a restored database loads earlier, and a new column each changed it.
+
+- It has each table's changes, previous values and state. It has no typed column, no timestamp of a row, and no count over all tables.
+- It covers a table from a time that the cluster keeps, which is never before a period that has its receipt.
+- **No digest can tell a wrong column from a rightly edited one.** So the cluster keeps the definitions, and a start compares them before any edit. A check at the close would come too late, since the right file would by then be refused as an edit.
+- `sink verify` works the typed columns out from the values, and checks the period's counts against its changes and discards.
+- PostgreSQL's hash of `jsonb` ignores a number's sign. So the books have a sixth sum, over the values as text. The first close after an upgrade reads every row to get it, and a large ledger makes its seals anew.
+
+Receipts of the first form are compared by their first digest. A sound ledger that is restored from before the upgrade, and from before one of its tables, may therefore need the id.
 
 **Limits.** The sums add up 64-bit hashes, as the stores' audit does. They show an edit, and would not stop somebody who searches for a collision.
-The books' sum of the state's values is PostgreSQL's hash of `jsonb`, which ignores a number's sign. The second digest sees that, so a sign that is changed in an idle row and its value alike goes unnoticed only after an edit of the columns.
+A cluster that has lost its record has lost the columns too, so a column that is newer than the database's backup is then unchecked for the periods in that backup.

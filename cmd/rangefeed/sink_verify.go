@@ -52,11 +52,7 @@ beside the sink. It exits with code 1 if anything differs.`,
 			return exitError{err, exitUsage}
 		}
 		return nodes.run(cmd, func(c *client.Client) error {
-			kept, err := c.SinkReceipts(cmd.Context(), client.SinkReport{Name: cfg.Name}, client.LastBefore(end)-1, nil)
-			if err != nil {
-				return err
-			}
-			v, err := ledger.Verify(cmd.Context(), end, kept)
+			v, err := ledger.Verify(cmd.Context(), end, c)
 			if err != nil {
 				return err
 			}

@@ -81,7 +81,7 @@ func closeThePeriodOfTheLastBackup(t *testing.T, restoreFlags func(older client.
 	}
 	loss := restored.Losses[0]
 	r.begin("kv", "put", "invoice/2", "1").succeeds()
-	bill(r, r.now().Add(period), "--accept-loss", loss.ID)
+	bill(r, r.now().Add(period), acceptBoth(loss))
 	conn, err := pgx.Connect(t.Context(), postgres.URL)
 	must(t, err)
 	var billed int

@@ -12,9 +12,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A billing has a ledger, and a backup of its database from before a version that fits only a wider column.
@@ -60,6 +60,11 @@ func (b billing) args(database string) []string {
 	return append([]string{"sink", "postgres", "--name", "billing", "--url", b.url + database, "--tables", b.file, "--history", "--period", "1s"}, b.flags...)
 }
 
+// acceptBoth returns the flag that accepts a disaster's loss, and lets the periods close whose receipts it may have taken.
+func acceptBoth(loss client.Loss) string {
+	return "--accept-loss=" + loss.ID + ",bills-" + loss.Until.String()
+}
+
 func (b billing) wantCount(database, of string, want int) {
 	b.t.Helper()
 	conn, err := pgx.Connect(b.t.Context(), b.url+database)
@@ -94,12 +99,12 @@ func TestANewClusterRepeatsEveryDiscardOnWhichAPeriodHasClosed(t *testing.T) {
 			switch procedure {
 			case "restore":
 				log.kill()
-				accept = []string{"--accept-loss", next.begin("restore", "--from", p.dir, "--at", before.String(), "--json").succeeds().Losses[0].ID}
+				accept = []string{acceptBoth(next.begin("restore", "--from", p.dir, "--at", before.String(), "--json").succeeds().Losses[0])}
 			case "forced promotion":
 				p.documented("standby").awaitLine("following the log")
 				log.kill()
 				next.begin("promote", "--force").succeeds()
-				accept = []string{"--accept-loss", next.lossesOfPromotion()[0].ID}
+				accept = []string{acceptBoth(next.lossesOfPromotion()[0])}
 			default:
 				p.documented("standby").awaitLine("following the log")
 				next.awaitReached(s.now())
@@ -129,7 +134,7 @@ func TestAClusterThatMayLackADiscardAsksForIt(t *testing.T) {
 	s.Stop()
 
 	r := start(t, cluster.Config{})
-	accept := "--accept-loss=" + r.begin("restore", "--from", dir, "--backup", backup.String(), "--json").succeeds().Losses[0].ID
+	accept := acceptBoth(r.begin("restore", "--from", dir, "--backup", backup.String(), "--json").succeeds().Losses[0])
 	b.declare("decimal(8,2)")
 	refused := b.run(r, "dump", accept)
 	refused.fails(1, "--discards-repeated")
@@ -141,22 +146,24 @@ func TestAClusterThatMayLackADiscardAsksForIt(t *testing.T) {
 // The log is retired before the discard, and no later backup shows that. An early copy of a location has the same files.
 func TestALocationThatLacksADiscardChangesNoBill(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A closed bill can change if the cluster is restored from a location that its log had left", "has 1 of invoices_changes WHERE amount = 9999") {
-		return
-	}
 	s, dir := start(t, cluster.Config{}), t.TempDir()
 	backup := s.begin("backup", "--to", dir, "--json").succeeds().TS
 	b := startBilling(s, t)
+	written := s.now()
+	await(t, "the version's period to end", func() bool { return s.now().Sub(written) > time.Second }) // So that the declared loss spares it.
 	s.logUpToNow("log", dir, "--from", backup.String()).succeeds()
 	s.begin("consumer", "delete", "log").succeeds()
 	b.run(s, "live", "--discard", "invoice/1").succeeds()
 	s.Stop()
 
 	r := start(t, cluster.Config{})
-	accept := "--accept-loss=" + r.begin("restore", "--from", dir, "--json").succeeds().Losses[0].ID
+	loss := r.begin("restore", "--from", dir, "--json").succeeds().Losses[0]
 	b.declare("decimal(8,2)")
-	b.run(r, "dump", accept).succeeds()
-	b.wantCount("dump", "invoices_changes WHERE amount = 9999", 0)
+	b.run(r, "dump", "--accept-loss", loss.ID).fails(1, "add --accept-loss bills-"+loss.Until.String())
+	const billed = "billing_closed_periods p JOIN invoices_changes ON ts > from_ts AND ts <= until_ts WHERE amount = 9999"
+	b.wantCount("dump", billed, 0)
+	b.run(r, "dump", acceptBoth(loss)).succeeds()
+	b.wantCount("dump", billed+" AND period_end IN (SELECT period_end FROM billing_period_losses)", 1)
 }
 
 var loggedDiscard = regexp.MustCompile(`"discarding a refused change" key=invoice/1 ts=(\d+)`)

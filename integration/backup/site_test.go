@@ -130,7 +130,7 @@ type outcome struct {
 	Count, Bytes   uint64
 	Changes        struct{ Count uint64 }
 	Backups        []struct{ TS, Until client.Timestamp }
-	Losses         []struct{ ID string }
+	Losses         []client.Loss
 }
 
 func (c *command) succeeds() (o outcome) {

@@ -51,7 +51,7 @@ func TestWorkersGoOnInANewCluster(t *testing.T) {
 			if procedure == "restore" {
 				log.kill()
 				s.logUpToNow("log", p.dir).succeeds()
-				accept = []string{"--accept-loss", next.begin("restore", "--from", p.dir, "--json").succeeds().Losses[0].ID}
+				accept = []string{acceptBoth(next.begin("restore", "--from", p.dir, "--json").succeeds().Losses[0])}
 			} else {
 				p.documented("standby").awaitLine("following the log")
 				next.awaitReached(s.now())

@@ -38,7 +38,7 @@ type ledger struct {
 func (*ledger) Ack(context.Context, string, client.Timestamp) error { return nil }
 func (*ledger) ReportSink(context.Context, client.SinkReport) error { return nil }
 
-func (*ledger) SinkReceipts(context.Context, client.SinkReport, client.Timestamp, []client.SinkReceipt) (client.SinkReceipts, error) {
+func (*ledger) SinkLedger(context.Context, client.SinkLedgerRequest) (client.SinkReceipts, error) {
 	return client.SinkReceipts{}, client.ErrNoSinkOrders
 }
 

@@ -152,6 +152,19 @@ func TestLanesGiveTheVerdictsOfAWholeClose(t *testing.T) {
 	}
 }
 
+func TestACloseNoticesASignThatIsChangedJustAfterAnEditOfTheColumns(t *testing.T) {
+	t.Parallel()
+	url := outside.StartPostgres(t).URL
+	l := loadLedger(t, url, "signed", 100)
+	// So the books' sums of the typed columns cannot be compared, as after an edit.
+	l.tamper(connect(t, url), `UPDATE @_state_sums SET columns = 1 WHERE name IN ('@', '@.untimed');
+		UPDATE @ SET amount = -amount, rate = -rate, value = jsonb_build_object('amount', -amount::int) WHERE id = 100000050`)
+	l.amend(1)
+	if err := l.close(); !strings.Contains(fmt.Sprint(err), "do not add up") {
+		t.Errorf("the close gave %v", err)
+	}
+}
+
 func TestNoBillTakesBackAValueThatWasSetBackWithItsSeal(t *testing.T) {
 	t.Parallel()
 	url := outside.StartPostgres(t).URL

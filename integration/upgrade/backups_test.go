@@ -152,14 +152,15 @@ func TestAStandbyTakesOverOnlyOnceItsUpgradeIsFinalized(t *testing.T) {
 			primary, standby := startSite(t, current, cluster.Config{}), startSite(t, binaryOf(t, c.release), cluster.Config{})
 			standby.restart(current)
 			primary.background("sink", "backup", "--name", "log", "--to", location, "--interval", "1s", "--from", primary.status().Now)
+			primary.rangefeed("backup", "--to", location)
 			primary.rangefeed("sink", "parquet", "--name", "warehouse", "--to", t.TempDir(), "--until", primary.status().Now)
 			primary.rangefeed("sink", "pause", "warehouse")
-			primary.rangefeed("backup", "--to", location)
+			paused := primary.status().Now
 			standby.background("standby", "--from", location)
-			standby.await("the standby has its backup", func() bool {
-				var status struct{ Standby struct{ Proven string } }
+			standby.await("the standby has the pause", func() bool {
+				var status struct{ Standby struct{ Reached string } }
 				standby.get(standby.ControlAddrs()[0], "/v1/status", &status)
-				return len(status.Standby.Proven) > 1
+				return len(status.Standby.Reached) == len(paused) && status.Standby.Reached > paused
 			})
 			refused := standby.command(current, "promote", "--force")
 			if c.name == "switchover" {

@@ -25,6 +25,21 @@ type SinkReload struct {
 	Fingerprint string `json:"fingerprint,omitempty"`
 }
 
+// A SinkLedgerID is what a ledger shares with its backups, its copies and its splits, and with no other of its name.
+type SinkLedgerID struct {
+	// Start is where the changes of partition 0 begin, and Created is when that partition was, if it has recorded that.
+	Start   timestamp.TS `json:"start"`
+	Created timestamp.TS `json:"created"`
+}
+
+// Encode returns nil for nil.
+func (id *SinkLedgerID) Encode() *pb.SinkLedgerID {
+	if id == nil {
+		return nil
+	}
+	return &pb.SinkLedgerID{Start: uint64(id.Start), Created: uint64(id.Created)}
+}
+
 // SinkReloadOf undoes Encode.
 func SinkReloadOf(o *pb.SinkReload) SinkReload {
 	return SinkReload{timestamp.TS(o.Ordered), o.Table, o.Prefix, o.Rules, o.Retire, timestamp.TS(o.At), o.FinishedBy, timestamp.TS(o.Follows), o.Fingerprint}

@@ -57,7 +57,7 @@ func (s service) SinkOrders(ctx context.Context, req *pb.SinkOrdersRequest) (*pb
 	return sinks.Orders(r, req), unavailable(err)
 }
 
-// SinkReceipts takes none once the sinks have been passed on to another cluster. Their ledgers have copies, and give them to that one.
+// SinkReceipts takes none once the sinks have been passed on to another cluster, so their periods close only there.
 func (s service) SinkReceipts(ctx context.Context, req *pb.SinkReceiptsRequest) (*pb.SinkReceiptsResponse, error) {
 	ctx, cancel, err := s.begin(ctx)
 	defer cancel()
@@ -68,7 +68,12 @@ func (s service) SinkReceipts(ctx context.Context, req *pb.SinkReceiptsRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if len(req.Add) > 0 {
+	if s.node.Version.Active() < version.Fifth {
+		if req.Ledger, req.Coverage = nil, nil; sinks.HasLedgerIDs(s.sinkRecords.Local(), req.Run.Name) {
+			return nil, status.Error(codes.Unavailable, "this sink's receipts need cluster version 5: run `rangefeed upgrade finalize`")
+		}
+	}
+	if req.Adds() {
 		err = s.sinkRecords.Update(ctx, func(r *pb.SinkRecords) error {
 			if s.hasPassedOnSinks() {
 				return nil
@@ -82,7 +87,7 @@ func (s service) SinkReceipts(ctx context.Context, req *pb.SinkReceiptsRequest) 
 		return nil, unavailable(err)
 	}
 	r, err := s.sinkRecords.Get(ctx)
-	return sinks.Receipts(r, req), unavailable(err)
+	return sinks.Receipts(r, req, s.oracle.Lineage().SinksUnknown()), unavailable(err)
 }
 
 // leaveOutNewer takes off a report what the cluster's version does not keep.

@@ -89,9 +89,10 @@ func (a auditor) Audit(ctx context.Context, from, until client.Timestamp, keys c
 	return sum, a.checkHistory(ctx, *a.stored.Load())
 }
 
-// SinkReceipts adds receipts only while this instance is the latest owner.
-func (a auditor) SinkReceipts(ctx context.Context, _ client.SinkReport, after client.Timestamp, add []client.SinkReceipt) (client.SinkReceipts, error) {
-	return a.Feed.SinkReceipts(ctx, a.reporter.current(), after, add)
+// SinkLedger adds receipts only while this instance is the latest owner.
+func (a auditor) SinkLedger(ctx context.Context, r client.SinkLedgerRequest) (client.SinkReceipts, error) {
+	r.As = a.reporter.current()
+	return a.Feed.SinkLedger(ctx, r)
 }
 
 // Ack moves a Follower's consumer only while this instance is the latest owner.

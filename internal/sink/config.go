@@ -55,6 +55,8 @@ type Config struct {
 	// ForgetDiscards lets the cluster drop this partition's discards when it has no room for more, or the destination has
 	// counted one. It is off, since the destination's earlier backups then need DiscardsRepeated. See journal/the-cluster-keeps-the-discards.md.
 	ForgetDiscards bool
+	// AcceptLoss has the ids that the user has accepted. A ledger looks for its own among them.
+	AcceptLoss []string
 	// DiscardsRepeated is the user's word that the destination, the cluster and Discard together have every discard that was made up to a time.
 	DiscardsRepeated *client.Timestamp
 	// DiscardRows has, as KEY@TS, those of them that were rows of snapshots. In a table that the destination has lost, each covers its key's earlier versions too.

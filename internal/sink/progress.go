@@ -119,6 +119,11 @@ type Progress struct {
 	Private json.RawMessage `json:"marks,omitempty"`
 }
 
+// LedgerID is for the progress of partition 0. Each split and each backup keeps those two fields.
+func (p Progress) LedgerID() *client.SinkLedgerID {
+	return &client.SinkLedgerID{Start: p.Start, Created: p.OrdersFrom}
+}
+
 // Covers reports whether the progress has passed a change. If a Writer is given
 // such a change all the same, it is a dead letter that is being replayed.
 // The tables that have no load are at the checkpoint even while others are loaded.

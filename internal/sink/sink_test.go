@@ -49,7 +49,7 @@ func (*scriptedFeed) RecoveriesUnknown(context.Context) (*client.Timestamp, erro
 	return new(client.Timestamp), nil
 }
 
-func (*scriptedFeed) SinkReceipts(context.Context, client.SinkReport, client.Timestamp, []client.SinkReceipt) (client.SinkReceipts, error) {
+func (*scriptedFeed) SinkLedger(context.Context, client.SinkLedgerRequest) (client.SinkReceipts, error) {
 	return client.SinkReceipts{}, client.ErrNoSinkOrders
 }
 

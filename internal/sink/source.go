@@ -26,7 +26,7 @@ type Feed interface {
 	Recovered(ctx context.Context) (client.Timestamp, error)
 	RecoveriesUnknown(ctx context.Context) (*client.Timestamp, error)
 	SinkOrders(ctx context.Context, r client.SinkOrdersRequest) (client.SinkOrders, error)
-	SinkReceipts(ctx context.Context, as client.SinkReport, after client.Timestamp, add []client.SinkReceipt) (client.SinkReceipts, error)
+	SinkLedger(ctx context.Context, r client.SinkLedgerRequest) (client.SinkReceipts, error)
 	AttendSink(ctx context.Context, as client.SinkReport, definition *client.SinkDefinition) (client.SinkAttendance, error)
 	AskForWay(ctx context.Context, name string, started client.Timestamp, while time.Duration) error
 	SinkReloads(ctx context.Context, as client.SinkReport, some []client.SinkReload) ([]client.SinkReload, error)

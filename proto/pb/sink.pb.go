@@ -77,7 +77,7 @@ func (x ManageSinksRequest_Order) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ManageSinksRequest_Order.Descriptor instead.
 func (ManageSinksRequest_Order) EnumDescriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{21, 0}
+	return file_sink_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // A SinkReport is one sink process's state. A running sink sends one every few
@@ -922,7 +922,7 @@ type SinkRecords struct {
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The backup logs that save this record. No other cluster takes them over.
 	Logs []*SinkRecordLog `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
-	// Oldest first.
+	// By when they were last added to.
 	Ledgers       []*SinkLedger `protobuf:"bytes,4,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -986,19 +986,142 @@ func (x *SinkRecords) GetLedgers() []*SinkLedger {
 	return nil
 }
 
-// A SinkLedger has the receipts of one sink's closed periods, oldest first. It outlasts a deletion of the name.
-type SinkLedger struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Blocks        []*SinkReceiptBlock    `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Recent        []*SinkReceipt         `protobuf:"bytes,3,rep,name=recent,proto3" json:"recent,omitempty"`
+// A SinkLedgerID is what a ledger shares with its backups, its copies and its splits, and with no other of its name.
+type SinkLedgerID struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the changes of partition 0 begin, and when that partition was created. An early release has not recorded the latter.
+	Start         uint64 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
+	Created       uint64 `protobuf:"fixed64,2,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *SinkLedgerID) Reset() {
+	*x = SinkLedgerID{}
+	mi := &file_sink_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkLedgerID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkLedgerID) ProtoMessage() {}
+
+func (x *SinkLedgerID) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkLedgerID.ProtoReflect.Descriptor instead.
+func (*SinkLedgerID) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SinkLedgerID) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *SinkLedgerID) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+// SinkCoverage says what a ledger's receipts stand for. Control does not read it.
+type SinkCoverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The until of the first receipt that goes by tables. The first that control is given stands.
+	Since uint64 `protobuf:"fixed64,1,opt,name=since,proto3" json:"since,omitempty"`
+	// The timestamp after which receipts cover each table. The first stands here too.
+	Tables map[string]uint64 `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The definitions of those tables' columns, by TABLE.COLUMN.
+	Columns       map[string]string `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkCoverage) Reset() {
+	*x = SinkCoverage{}
+	mi := &file_sink_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkCoverage) ProtoMessage() {}
+
+func (x *SinkCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkCoverage.ProtoReflect.Descriptor instead.
+func (*SinkCoverage) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SinkCoverage) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *SinkCoverage) GetTables() map[string]uint64 {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *SinkCoverage) GetColumns() map[string]string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+// A SinkLedger has the receipts of one ledger's closed periods, oldest first. It outlasts a deletion of the name.
+type SinkLedger struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Blocks []*SinkReceiptBlock    `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Recent []*SinkReceipt         `protobuf:"bytes,3,rep,name=recent,proto3" json:"recent,omitempty"`
+	// The rest needs cluster version 5. Without an id, the receipts are those of any ledger that has had the name.
+	Id       *SinkLedgerID `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Coverage *SinkCoverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// The receipts up to here have been dropped for room.
+	ForgottenUntil uint64 `protobuf:"fixed64,6,opt,name=forgotten_until,json=forgottenUntil,proto3" json:"forgotten_until,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *SinkLedger) Reset() {
 	*x = SinkLedger{}
-	mi := &file_sink_proto_msgTypes[11]
+	mi := &file_sink_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1133,7 @@ func (x *SinkLedger) String() string {
 func (*SinkLedger) ProtoMessage() {}
 
 func (x *SinkLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[11]
+	mi := &file_sink_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1146,7 @@ func (x *SinkLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkLedger.ProtoReflect.Descriptor instead.
 func (*SinkLedger) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{11}
+	return file_sink_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SinkLedger) GetName() string {
@@ -1047,6 +1170,27 @@ func (x *SinkLedger) GetRecent() []*SinkReceipt {
 	return nil
 }
 
+func (x *SinkLedger) GetId() *SinkLedgerID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SinkLedger) GetCoverage() *SinkCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *SinkLedger) GetForgottenUntil() uint64 {
+	if x != nil {
+		return x.ForgottenUntil
+	}
+	return 0
+}
+
 // A SinkReceipt stands for what a ledger had when it closed a period. Control does not read the digests.
 type SinkReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1063,7 +1207,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_sink_proto_msgTypes[12]
+	mi := &file_sink_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1219,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[12]
+	mi := &file_sink_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1232,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{12}
+	return file_sink_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SinkReceipt) GetUntil() uint64 {
@@ -1140,7 +1284,7 @@ type SinkReceiptBlock struct {
 
 func (x *SinkReceiptBlock) Reset() {
 	*x = SinkReceiptBlock{}
-	mi := &file_sink_proto_msgTypes[13]
+	mi := &file_sink_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1296,7 @@ func (x *SinkReceiptBlock) String() string {
 func (*SinkReceiptBlock) ProtoMessage() {}
 
 func (x *SinkReceiptBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[13]
+	mi := &file_sink_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1309,7 @@ func (x *SinkReceiptBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceiptBlock.ProtoReflect.Descriptor instead.
 func (*SinkReceiptBlock) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{13}
+	return file_sink_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SinkReceiptBlock) GetFirst() uint64 {
@@ -1204,14 +1348,18 @@ type SinkReceiptsRequest struct {
 	// The response leaves out what ends at or before this.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Only those that are later than all others are kept.
-	Add           []*SinkReceipt `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
+	Add []*SinkReceipt `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
+	// These two are ignored before cluster version 5.
+	Ledger *SinkLedgerID `protobuf:"bytes,4,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// It is added to the ledger's, in the same step as the receipts.
+	Coverage      *SinkCoverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SinkReceiptsRequest) Reset() {
 	*x = SinkReceiptsRequest{}
-	mi := &file_sink_proto_msgTypes[14]
+	mi := &file_sink_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1371,7 @@ func (x *SinkReceiptsRequest) String() string {
 func (*SinkReceiptsRequest) ProtoMessage() {}
 
 func (x *SinkReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[14]
+	mi := &file_sink_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1384,7 @@ func (x *SinkReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*SinkReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{14}
+	return file_sink_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SinkReceiptsRequest) GetRun() *SinkRun {
@@ -1260,19 +1408,37 @@ func (x *SinkReceiptsRequest) GetAdd() []*SinkReceipt {
 	return nil
 }
 
+func (x *SinkReceiptsRequest) GetLedger() *SinkLedgerID {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+func (x *SinkReceiptsRequest) GetCoverage() *SinkCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
 type SinkReceiptsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The until of the last receipt, or 0.
-	Latest        uint64              `protobuf:"varint,1,opt,name=latest,proto3" json:"latest,omitempty"`
-	Blocks        []*SinkReceiptBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Recent        []*SinkReceipt      `protobuf:"bytes,3,rep,name=recent,proto3" json:"recent,omitempty"`
+	Latest uint64              `protobuf:"varint,1,opt,name=latest,proto3" json:"latest,omitempty"`
+	Blocks []*SinkReceiptBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Recent []*SinkReceipt      `protobuf:"bytes,3,rep,name=recent,proto3" json:"recent,omitempty"`
+	// Present only if the request's ledger has been heeded.
+	Coverage *SinkCoverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// A period that ends at or before this may have been closed though it has no receipt.
+	UnknownUntil  uint64 `protobuf:"fixed64,5,opt,name=unknown_until,json=unknownUntil,proto3" json:"unknown_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SinkReceiptsResponse) Reset() {
 	*x = SinkReceiptsResponse{}
-	mi := &file_sink_proto_msgTypes[15]
+	mi := &file_sink_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1450,7 @@ func (x *SinkReceiptsResponse) String() string {
 func (*SinkReceiptsResponse) ProtoMessage() {}
 
 func (x *SinkReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[15]
+	mi := &file_sink_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1463,7 @@ func (x *SinkReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*SinkReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{15}
+	return file_sink_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SinkReceiptsResponse) GetLatest() uint64 {
@@ -1319,6 +1485,20 @@ func (x *SinkReceiptsResponse) GetRecent() []*SinkReceipt {
 		return x.Recent
 	}
 	return nil
+}
+
+func (x *SinkReceiptsResponse) GetCoverage() *SinkCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *SinkReceiptsResponse) GetUnknownUntil() uint64 {
+	if x != nil {
+		return x.UnknownUntil
+	}
+	return 0
 }
 
 // A SinkRecord is that of one sink, with all its partitions. It outlasts a deletion of the name, since the destination's backups do.
@@ -1345,7 +1525,7 @@ type SinkRecord struct {
 
 func (x *SinkRecord) Reset() {
 	*x = SinkRecord{}
-	mi := &file_sink_proto_msgTypes[16]
+	mi := &file_sink_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1537,7 @@ func (x *SinkRecord) String() string {
 func (*SinkRecord) ProtoMessage() {}
 
 func (x *SinkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[16]
+	mi := &file_sink_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1550,7 @@ func (x *SinkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRecord.ProtoReflect.Descriptor instead.
 func (*SinkRecord) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{16}
+	return file_sink_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SinkRecord) GetName() string {
@@ -1460,7 +1640,7 @@ type SinkReload struct {
 
 func (x *SinkReload) Reset() {
 	*x = SinkReload{}
-	mi := &file_sink_proto_msgTypes[17]
+	mi := &file_sink_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1652,7 @@ func (x *SinkReload) String() string {
 func (*SinkReload) ProtoMessage() {}
 
 func (x *SinkReload) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[17]
+	mi := &file_sink_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1665,7 @@ func (x *SinkReload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReload.ProtoReflect.Descriptor instead.
 func (*SinkReload) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{17}
+	return file_sink_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SinkReload) GetOrdered() uint64 {
@@ -1565,7 +1745,7 @@ type SinkDefinition struct {
 
 func (x *SinkDefinition) Reset() {
 	*x = SinkDefinition{}
-	mi := &file_sink_proto_msgTypes[18]
+	mi := &file_sink_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1757,7 @@ func (x *SinkDefinition) String() string {
 func (*SinkDefinition) ProtoMessage() {}
 
 func (x *SinkDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[18]
+	mi := &file_sink_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1770,7 @@ func (x *SinkDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkDefinition.ProtoReflect.Descriptor instead.
 func (*SinkDefinition) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{18}
+	return file_sink_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SinkDefinition) GetSettings() string {
@@ -1632,7 +1812,7 @@ type AttendSinkRequest struct {
 
 func (x *AttendSinkRequest) Reset() {
 	*x = AttendSinkRequest{}
-	mi := &file_sink_proto_msgTypes[19]
+	mi := &file_sink_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1824,7 @@ func (x *AttendSinkRequest) String() string {
 func (*AttendSinkRequest) ProtoMessage() {}
 
 func (x *AttendSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[19]
+	mi := &file_sink_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1837,7 @@ func (x *AttendSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendSinkRequest.ProtoReflect.Descriptor instead.
 func (*AttendSinkRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{19}
+	return file_sink_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AttendSinkRequest) GetRun() *SinkRun {
@@ -1708,7 +1888,7 @@ type AttendSinkResponse struct {
 
 func (x *AttendSinkResponse) Reset() {
 	*x = AttendSinkResponse{}
-	mi := &file_sink_proto_msgTypes[20]
+	mi := &file_sink_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1900,7 @@ func (x *AttendSinkResponse) String() string {
 func (*AttendSinkResponse) ProtoMessage() {}
 
 func (x *AttendSinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[20]
+	mi := &file_sink_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1913,7 @@ func (x *AttendSinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendSinkResponse.ProtoReflect.Descriptor instead.
 func (*AttendSinkResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{20}
+	return file_sink_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AttendSinkResponse) GetPaused() uint64 {
@@ -1771,7 +1951,7 @@ type ManageSinksRequest struct {
 
 func (x *ManageSinksRequest) Reset() {
 	*x = ManageSinksRequest{}
-	mi := &file_sink_proto_msgTypes[21]
+	mi := &file_sink_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1963,7 @@ func (x *ManageSinksRequest) String() string {
 func (*ManageSinksRequest) ProtoMessage() {}
 
 func (x *ManageSinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[21]
+	mi := &file_sink_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1976,7 @@ func (x *ManageSinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManageSinksRequest.ProtoReflect.Descriptor instead.
 func (*ManageSinksRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{21}
+	return file_sink_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ManageSinksRequest) GetName() string {
@@ -1830,7 +2010,7 @@ type ManageSinksResponse struct {
 
 func (x *ManageSinksResponse) Reset() {
 	*x = ManageSinksResponse{}
-	mi := &file_sink_proto_msgTypes[22]
+	mi := &file_sink_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2022,7 @@ func (x *ManageSinksResponse) String() string {
 func (*ManageSinksResponse) ProtoMessage() {}
 
 func (x *ManageSinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[22]
+	mi := &file_sink_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2035,7 @@ func (x *ManageSinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManageSinksResponse.ProtoReflect.Descriptor instead.
 func (*ManageSinksResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{22}
+	return file_sink_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ManageSinksResponse) GetJson() []byte {
@@ -1886,7 +2066,7 @@ type SinkPart struct {
 
 func (x *SinkPart) Reset() {
 	*x = SinkPart{}
-	mi := &file_sink_proto_msgTypes[23]
+	mi := &file_sink_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2078,7 @@ func (x *SinkPart) String() string {
 func (*SinkPart) ProtoMessage() {}
 
 func (x *SinkPart) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[23]
+	mi := &file_sink_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2091,7 @@ func (x *SinkPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkPart.ProtoReflect.Descriptor instead.
 func (*SinkPart) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{23}
+	return file_sink_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SinkPart) GetConsumer() string {
@@ -1979,7 +2159,7 @@ type SinkOrder struct {
 
 func (x *SinkOrder) Reset() {
 	*x = SinkOrder{}
-	mi := &file_sink_proto_msgTypes[24]
+	mi := &file_sink_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2171,7 @@ func (x *SinkOrder) String() string {
 func (*SinkOrder) ProtoMessage() {}
 
 func (x *SinkOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[24]
+	mi := &file_sink_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2184,7 @@ func (x *SinkOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrder.ProtoReflect.Descriptor instead.
 func (*SinkOrder) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{24}
+	return file_sink_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SinkOrder) GetNumber() uint64 {
@@ -2060,7 +2240,7 @@ type SinkDiscard struct {
 
 func (x *SinkDiscard) Reset() {
 	*x = SinkDiscard{}
-	mi := &file_sink_proto_msgTypes[25]
+	mi := &file_sink_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2252,7 @@ func (x *SinkDiscard) String() string {
 func (*SinkDiscard) ProtoMessage() {}
 
 func (x *SinkDiscard) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[25]
+	mi := &file_sink_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2265,7 @@ func (x *SinkDiscard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkDiscard.ProtoReflect.Descriptor instead.
 func (*SinkDiscard) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{25}
+	return file_sink_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SinkDiscard) GetKey() []byte {
@@ -2121,7 +2301,7 @@ type SinkRecordLog struct {
 
 func (x *SinkRecordLog) Reset() {
 	*x = SinkRecordLog{}
-	mi := &file_sink_proto_msgTypes[26]
+	mi := &file_sink_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2313,7 @@ func (x *SinkRecordLog) String() string {
 func (*SinkRecordLog) ProtoMessage() {}
 
 func (x *SinkRecordLog) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[26]
+	mi := &file_sink_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2326,7 @@ func (x *SinkRecordLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRecordLog.ProtoReflect.Descriptor instead.
 func (*SinkRecordLog) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{26}
+	return file_sink_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SinkRecordLog) GetName() string {
@@ -2184,7 +2364,7 @@ type SinkOrdersRequest struct {
 
 func (x *SinkOrdersRequest) Reset() {
 	*x = SinkOrdersRequest{}
-	mi := &file_sink_proto_msgTypes[27]
+	mi := &file_sink_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2376,7 @@ func (x *SinkOrdersRequest) String() string {
 func (*SinkOrdersRequest) ProtoMessage() {}
 
 func (x *SinkOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[27]
+	mi := &file_sink_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2389,7 @@ func (x *SinkOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrdersRequest.ProtoReflect.Descriptor instead.
 func (*SinkOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{27}
+	return file_sink_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SinkOrdersRequest) GetRun() *SinkRun {
@@ -2266,7 +2446,7 @@ type SinkOrdersResponse struct {
 
 func (x *SinkOrdersResponse) Reset() {
 	*x = SinkOrdersResponse{}
-	mi := &file_sink_proto_msgTypes[28]
+	mi := &file_sink_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2458,7 @@ func (x *SinkOrdersResponse) String() string {
 func (*SinkOrdersResponse) ProtoMessage() {}
 
 func (x *SinkOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[28]
+	mi := &file_sink_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2471,7 @@ func (x *SinkOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkOrdersResponse.ProtoReflect.Descriptor instead.
 func (*SinkOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{28}
+	return file_sink_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SinkOrdersResponse) GetPart() *SinkPart {
@@ -2321,7 +2501,7 @@ type SaveSinkRecordsRequest struct {
 
 func (x *SaveSinkRecordsRequest) Reset() {
 	*x = SaveSinkRecordsRequest{}
-	mi := &file_sink_proto_msgTypes[29]
+	mi := &file_sink_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2513,7 @@ func (x *SaveSinkRecordsRequest) String() string {
 func (*SaveSinkRecordsRequest) ProtoMessage() {}
 
 func (x *SaveSinkRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[29]
+	mi := &file_sink_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2526,7 @@ func (x *SaveSinkRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSinkRecordsRequest.ProtoReflect.Descriptor instead.
 func (*SaveSinkRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{29}
+	return file_sink_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SaveSinkRecordsRequest) GetLog() string {
@@ -2379,7 +2559,7 @@ type CarriedSinkRecords struct {
 
 func (x *CarriedSinkRecords) Reset() {
 	*x = CarriedSinkRecords{}
-	mi := &file_sink_proto_msgTypes[30]
+	mi := &file_sink_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2571,7 @@ func (x *CarriedSinkRecords) String() string {
 func (*CarriedSinkRecords) ProtoMessage() {}
 
 func (x *CarriedSinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[30]
+	mi := &file_sink_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2584,7 @@ func (x *CarriedSinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarriedSinkRecords.ProtoReflect.Descriptor instead.
 func (*CarriedSinkRecords) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{30}
+	return file_sink_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CarriedSinkRecords) GetRecords() *SinkRecords {
@@ -2525,12 +2705,28 @@ const file_sink_proto_rawDesc = "" +
 	"\x05sinks\x18\x01 \x03(\v2\x18.rangefeed.v1.SinkRecordR\x05sinks\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12/\n" +
 	"\x04logs\x18\x03 \x03(\v2\x1b.rangefeed.v1.SinkRecordLogR\x04logs\x122\n" +
-	"\aledgers\x18\x04 \x03(\v2\x18.rangefeed.v1.SinkLedgerR\aledgers\"\x8b\x01\n" +
+	"\aledgers\x18\x04 \x03(\v2\x18.rangefeed.v1.SinkLedgerR\aledgers\">\n" +
+	"\fSinkLedgerID\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x06R\acreated\"\x9e\x02\n" +
+	"\fSinkCoverage\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x06R\x05since\x12>\n" +
+	"\x06tables\x18\x02 \x03(\v2&.rangefeed.v1.SinkCoverage.TablesEntryR\x06tables\x12A\n" +
+	"\acolumns\x18\x03 \x03(\v2'.rangefeed.v1.SinkCoverage.ColumnsEntryR\acolumns\x1a9\n" +
+	"\vTablesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a:\n" +
+	"\fColumnsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x02\n" +
 	"\n" +
 	"SinkLedger\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x1e.rangefeed.v1.SinkReceiptBlockR\x06blocks\x121\n" +
-	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\"\x7f\n" +
+	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\x12*\n" +
+	"\x02id\x18\x04 \x01(\v2\x1a.rangefeed.v1.SinkLedgerIDR\x02id\x126\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x1a.rangefeed.v1.SinkCoverageR\bcoverage\x12'\n" +
+	"\x0fforgotten_until\x18\x06 \x01(\x06R\x0eforgottenUntil\"\x7f\n" +
 	"\vSinkReceipt\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x06R\x05until\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
@@ -2541,15 +2737,19 @@ const file_sink_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04kept\x18\x04 \x01(\x06R\x04kept\"\x81\x01\n" +
+	"\x04kept\x18\x04 \x01(\x06R\x04kept\"\xed\x01\n" +
 	"\x13SinkReceiptsRequest\x12'\n" +
 	"\x03run\x18\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12+\n" +
-	"\x03add\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x03add\"\x99\x01\n" +
+	"\x03add\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x03add\x122\n" +
+	"\x06ledger\x18\x04 \x01(\v2\x1a.rangefeed.v1.SinkLedgerIDR\x06ledger\x126\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x1a.rangefeed.v1.SinkCoverageR\bcoverage\"\xf6\x01\n" +
 	"\x14SinkReceiptsResponse\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x126\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x1e.rangefeed.v1.SinkReceiptBlockR\x06blocks\x121\n" +
-	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\"\xcb\x02\n" +
+	"\x06recent\x18\x03 \x03(\v2\x19.rangefeed.v1.SinkReceiptR\x06recent\x126\n" +
+	"\bcoverage\x18\x04 \x01(\v2\x1a.rangefeed.v1.SinkCoverageR\bcoverage\x12#\n" +
+	"\runknown_until\x18\x05 \x01(\x06R\funknownUntil\"\xcb\x02\n" +
 	"\n" +
 	"SinkRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2668,7 +2868,7 @@ func file_sink_proto_rawDescGZIP() []byte {
 }
 
 var file_sink_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_sink_proto_goTypes = []any{
 	(ManageSinksRequest_Order)(0),  // 0: rangefeed.v1.ManageSinksRequest.Order
 	(*SinkReport)(nil),             // 1: rangefeed.v1.SinkReport
@@ -2682,28 +2882,32 @@ var file_sink_proto_goTypes = []any{
 	(*SinkConsumer)(nil),           // 9: rangefeed.v1.SinkConsumer
 	(*SinkReportResponse)(nil),     // 10: rangefeed.v1.SinkReportResponse
 	(*SinkRecords)(nil),            // 11: rangefeed.v1.SinkRecords
-	(*SinkLedger)(nil),             // 12: rangefeed.v1.SinkLedger
-	(*SinkReceipt)(nil),            // 13: rangefeed.v1.SinkReceipt
-	(*SinkReceiptBlock)(nil),       // 14: rangefeed.v1.SinkReceiptBlock
-	(*SinkReceiptsRequest)(nil),    // 15: rangefeed.v1.SinkReceiptsRequest
-	(*SinkReceiptsResponse)(nil),   // 16: rangefeed.v1.SinkReceiptsResponse
-	(*SinkRecord)(nil),             // 17: rangefeed.v1.SinkRecord
-	(*SinkReload)(nil),             // 18: rangefeed.v1.SinkReload
-	(*SinkDefinition)(nil),         // 19: rangefeed.v1.SinkDefinition
-	(*AttendSinkRequest)(nil),      // 20: rangefeed.v1.AttendSinkRequest
-	(*AttendSinkResponse)(nil),     // 21: rangefeed.v1.AttendSinkResponse
-	(*ManageSinksRequest)(nil),     // 22: rangefeed.v1.ManageSinksRequest
-	(*ManageSinksResponse)(nil),    // 23: rangefeed.v1.ManageSinksResponse
-	(*SinkPart)(nil),               // 24: rangefeed.v1.SinkPart
-	(*SinkOrder)(nil),              // 25: rangefeed.v1.SinkOrder
-	(*SinkDiscard)(nil),            // 26: rangefeed.v1.SinkDiscard
-	(*SinkRecordLog)(nil),          // 27: rangefeed.v1.SinkRecordLog
-	(*SinkOrdersRequest)(nil),      // 28: rangefeed.v1.SinkOrdersRequest
-	(*SinkOrdersResponse)(nil),     // 29: rangefeed.v1.SinkOrdersResponse
-	(*SaveSinkRecordsRequest)(nil), // 30: rangefeed.v1.SaveSinkRecordsRequest
-	(*CarriedSinkRecords)(nil),     // 31: rangefeed.v1.CarriedSinkRecords
-	nil,                            // 32: rangefeed.v1.SinkDefinition.TablesEntry
-	nil,                            // 33: rangefeed.v1.SinkDefinition.ColumnsEntry
+	(*SinkLedgerID)(nil),           // 12: rangefeed.v1.SinkLedgerID
+	(*SinkCoverage)(nil),           // 13: rangefeed.v1.SinkCoverage
+	(*SinkLedger)(nil),             // 14: rangefeed.v1.SinkLedger
+	(*SinkReceipt)(nil),            // 15: rangefeed.v1.SinkReceipt
+	(*SinkReceiptBlock)(nil),       // 16: rangefeed.v1.SinkReceiptBlock
+	(*SinkReceiptsRequest)(nil),    // 17: rangefeed.v1.SinkReceiptsRequest
+	(*SinkReceiptsResponse)(nil),   // 18: rangefeed.v1.SinkReceiptsResponse
+	(*SinkRecord)(nil),             // 19: rangefeed.v1.SinkRecord
+	(*SinkReload)(nil),             // 20: rangefeed.v1.SinkReload
+	(*SinkDefinition)(nil),         // 21: rangefeed.v1.SinkDefinition
+	(*AttendSinkRequest)(nil),      // 22: rangefeed.v1.AttendSinkRequest
+	(*AttendSinkResponse)(nil),     // 23: rangefeed.v1.AttendSinkResponse
+	(*ManageSinksRequest)(nil),     // 24: rangefeed.v1.ManageSinksRequest
+	(*ManageSinksResponse)(nil),    // 25: rangefeed.v1.ManageSinksResponse
+	(*SinkPart)(nil),               // 26: rangefeed.v1.SinkPart
+	(*SinkOrder)(nil),              // 27: rangefeed.v1.SinkOrder
+	(*SinkDiscard)(nil),            // 28: rangefeed.v1.SinkDiscard
+	(*SinkRecordLog)(nil),          // 29: rangefeed.v1.SinkRecordLog
+	(*SinkOrdersRequest)(nil),      // 30: rangefeed.v1.SinkOrdersRequest
+	(*SinkOrdersResponse)(nil),     // 31: rangefeed.v1.SinkOrdersResponse
+	(*SaveSinkRecordsRequest)(nil), // 32: rangefeed.v1.SaveSinkRecordsRequest
+	(*CarriedSinkRecords)(nil),     // 33: rangefeed.v1.CarriedSinkRecords
+	nil,                            // 34: rangefeed.v1.SinkCoverage.TablesEntry
+	nil,                            // 35: rangefeed.v1.SinkCoverage.ColumnsEntry
+	nil,                            // 36: rangefeed.v1.SinkDefinition.TablesEntry
+	nil,                            // 37: rangefeed.v1.SinkDefinition.ColumnsEntry
 }
 var file_sink_proto_depIdxs = []int32{
 	9,  // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
@@ -2712,37 +2916,44 @@ var file_sink_proto_depIdxs = []int32{
 	3,  // 3: rangefeed.v1.SinkReport.commit:type_name -> rangefeed.v1.SinkCommit
 	2,  // 4: rangefeed.v1.SinkReport.discards:type_name -> rangefeed.v1.SinkDiscards
 	4,  // 5: rangefeed.v1.SinkLengths.sinks:type_name -> rangefeed.v1.SinkLength
-	17, // 6: rangefeed.v1.SinkRecords.sinks:type_name -> rangefeed.v1.SinkRecord
-	27, // 7: rangefeed.v1.SinkRecords.logs:type_name -> rangefeed.v1.SinkRecordLog
-	12, // 8: rangefeed.v1.SinkRecords.ledgers:type_name -> rangefeed.v1.SinkLedger
-	14, // 9: rangefeed.v1.SinkLedger.blocks:type_name -> rangefeed.v1.SinkReceiptBlock
-	13, // 10: rangefeed.v1.SinkLedger.recent:type_name -> rangefeed.v1.SinkReceipt
-	8,  // 11: rangefeed.v1.SinkReceiptsRequest.run:type_name -> rangefeed.v1.SinkRun
-	13, // 12: rangefeed.v1.SinkReceiptsRequest.add:type_name -> rangefeed.v1.SinkReceipt
-	14, // 13: rangefeed.v1.SinkReceiptsResponse.blocks:type_name -> rangefeed.v1.SinkReceiptBlock
-	13, // 14: rangefeed.v1.SinkReceiptsResponse.recent:type_name -> rangefeed.v1.SinkReceipt
-	24, // 15: rangefeed.v1.SinkRecord.parts:type_name -> rangefeed.v1.SinkPart
-	19, // 16: rangefeed.v1.SinkRecord.definition:type_name -> rangefeed.v1.SinkDefinition
-	18, // 17: rangefeed.v1.SinkRecord.reloads:type_name -> rangefeed.v1.SinkReload
-	32, // 18: rangefeed.v1.SinkDefinition.tables:type_name -> rangefeed.v1.SinkDefinition.TablesEntry
-	33, // 19: rangefeed.v1.SinkDefinition.columns:type_name -> rangefeed.v1.SinkDefinition.ColumnsEntry
-	8,  // 20: rangefeed.v1.AttendSinkRequest.run:type_name -> rangefeed.v1.SinkRun
-	19, // 21: rangefeed.v1.AttendSinkRequest.definition:type_name -> rangefeed.v1.SinkDefinition
-	18, // 22: rangefeed.v1.AttendSinkRequest.reloads:type_name -> rangefeed.v1.SinkReload
-	18, // 23: rangefeed.v1.AttendSinkResponse.reloads:type_name -> rangefeed.v1.SinkReload
-	0,  // 24: rangefeed.v1.ManageSinksRequest.order:type_name -> rangefeed.v1.ManageSinksRequest.Order
-	18, // 25: rangefeed.v1.ManageSinksRequest.reload:type_name -> rangefeed.v1.SinkReload
-	25, // 26: rangefeed.v1.SinkPart.orders:type_name -> rangefeed.v1.SinkOrder
-	26, // 27: rangefeed.v1.SinkOrder.discard:type_name -> rangefeed.v1.SinkDiscard
-	8,  // 28: rangefeed.v1.SinkOrdersRequest.run:type_name -> rangefeed.v1.SinkRun
-	25, // 29: rangefeed.v1.SinkOrdersRequest.add:type_name -> rangefeed.v1.SinkOrder
-	24, // 30: rangefeed.v1.SinkOrdersResponse.part:type_name -> rangefeed.v1.SinkPart
-	11, // 31: rangefeed.v1.CarriedSinkRecords.records:type_name -> rangefeed.v1.SinkRecords
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	19, // 6: rangefeed.v1.SinkRecords.sinks:type_name -> rangefeed.v1.SinkRecord
+	29, // 7: rangefeed.v1.SinkRecords.logs:type_name -> rangefeed.v1.SinkRecordLog
+	14, // 8: rangefeed.v1.SinkRecords.ledgers:type_name -> rangefeed.v1.SinkLedger
+	34, // 9: rangefeed.v1.SinkCoverage.tables:type_name -> rangefeed.v1.SinkCoverage.TablesEntry
+	35, // 10: rangefeed.v1.SinkCoverage.columns:type_name -> rangefeed.v1.SinkCoverage.ColumnsEntry
+	16, // 11: rangefeed.v1.SinkLedger.blocks:type_name -> rangefeed.v1.SinkReceiptBlock
+	15, // 12: rangefeed.v1.SinkLedger.recent:type_name -> rangefeed.v1.SinkReceipt
+	12, // 13: rangefeed.v1.SinkLedger.id:type_name -> rangefeed.v1.SinkLedgerID
+	13, // 14: rangefeed.v1.SinkLedger.coverage:type_name -> rangefeed.v1.SinkCoverage
+	8,  // 15: rangefeed.v1.SinkReceiptsRequest.run:type_name -> rangefeed.v1.SinkRun
+	15, // 16: rangefeed.v1.SinkReceiptsRequest.add:type_name -> rangefeed.v1.SinkReceipt
+	12, // 17: rangefeed.v1.SinkReceiptsRequest.ledger:type_name -> rangefeed.v1.SinkLedgerID
+	13, // 18: rangefeed.v1.SinkReceiptsRequest.coverage:type_name -> rangefeed.v1.SinkCoverage
+	16, // 19: rangefeed.v1.SinkReceiptsResponse.blocks:type_name -> rangefeed.v1.SinkReceiptBlock
+	15, // 20: rangefeed.v1.SinkReceiptsResponse.recent:type_name -> rangefeed.v1.SinkReceipt
+	13, // 21: rangefeed.v1.SinkReceiptsResponse.coverage:type_name -> rangefeed.v1.SinkCoverage
+	26, // 22: rangefeed.v1.SinkRecord.parts:type_name -> rangefeed.v1.SinkPart
+	21, // 23: rangefeed.v1.SinkRecord.definition:type_name -> rangefeed.v1.SinkDefinition
+	20, // 24: rangefeed.v1.SinkRecord.reloads:type_name -> rangefeed.v1.SinkReload
+	36, // 25: rangefeed.v1.SinkDefinition.tables:type_name -> rangefeed.v1.SinkDefinition.TablesEntry
+	37, // 26: rangefeed.v1.SinkDefinition.columns:type_name -> rangefeed.v1.SinkDefinition.ColumnsEntry
+	8,  // 27: rangefeed.v1.AttendSinkRequest.run:type_name -> rangefeed.v1.SinkRun
+	21, // 28: rangefeed.v1.AttendSinkRequest.definition:type_name -> rangefeed.v1.SinkDefinition
+	20, // 29: rangefeed.v1.AttendSinkRequest.reloads:type_name -> rangefeed.v1.SinkReload
+	20, // 30: rangefeed.v1.AttendSinkResponse.reloads:type_name -> rangefeed.v1.SinkReload
+	0,  // 31: rangefeed.v1.ManageSinksRequest.order:type_name -> rangefeed.v1.ManageSinksRequest.Order
+	20, // 32: rangefeed.v1.ManageSinksRequest.reload:type_name -> rangefeed.v1.SinkReload
+	27, // 33: rangefeed.v1.SinkPart.orders:type_name -> rangefeed.v1.SinkOrder
+	28, // 34: rangefeed.v1.SinkOrder.discard:type_name -> rangefeed.v1.SinkDiscard
+	8,  // 35: rangefeed.v1.SinkOrdersRequest.run:type_name -> rangefeed.v1.SinkRun
+	27, // 36: rangefeed.v1.SinkOrdersRequest.add:type_name -> rangefeed.v1.SinkOrder
+	26, // 37: rangefeed.v1.SinkOrdersResponse.part:type_name -> rangefeed.v1.SinkPart
+	11, // 38: rangefeed.v1.CarriedSinkRecords.records:type_name -> rangefeed.v1.SinkRecords
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_sink_proto_init() }
@@ -2752,18 +2963,18 @@ func file_sink_proto_init() {
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
 	file_sink_proto_msgTypes[8].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[17].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[24].OneofWrappers = []any{
+	file_sink_proto_msgTypes[19].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[26].OneofWrappers = []any{
 		(*SinkOrder_Discard)(nil),
 	}
-	file_sink_proto_msgTypes[29].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,9 @@ func (r *SinkReceiptsRequest) Check() error {
 	return CheckConsumerName(r.Run.GetName())
 }
 
+// Adds reports whether the request does more than read.
+func (r *SinkReceiptsRequest) Adds() bool { return len(r.Add) > 0 || r.Coverage != nil }
+
 // FoldReceipts returns the block of some receipts, which are in order.
 func FoldReceipts(receipts []*SinkReceipt) *SinkReceiptBlock {
 	block, hash := &SinkReceiptBlock{First: receipts[0].Until}, sha256.New()

@@ -118,7 +118,7 @@ func DescribeRecords(r *pb.SinkRecords, reports *pb.SinksRecord, holds []*pb.Hol
 			all[sink] = &adminapi.SinkRecord{
 				Name: sink, Paused: timestamp.TS(s.GetPaused()), Revision: s.GetRevision(), Defined: timestamp.TS(s.GetDefined()),
 				Settings: s.GetDefinition().GetSettings(), Tables: s.GetDefinition().GetTables(), Columns: s.GetDefinition().GetColumns(),
-				LastReceipt: timestamp.TS(latestReceipt(findLedger(r, sink))), Partitions: []adminapi.Sink{}, Consumers: []adminapi.Consumer{},
+				LastReceipt: timestamp.TS(latestReceipt(lastLedger(r, sink))), Partitions: []adminapi.Sink{}, Consumers: []adminapi.Consumer{},
 			}
 			all[sink].Reloads = describeReloads(s)
 			for _, part := range s.GetParts() {

@@ -24,6 +24,8 @@ type books struct {
 	opening, closing totals
 	// comparable and untimedComparable say that the opening sums of all columns were taken over the present ones.
 	comparable, untimedComparable bool
+	// signed says that the opening has its signedValues. An earlier release may have made the last close, or loaded some of the rows.
+	signed bool
 	// restored says that a row has been put back since. Suspect says that the rows must be read, whatever the seals say.
 	restored, suspect bool
 
@@ -32,39 +34,36 @@ type books struct {
 }
 
 // checkBooks fails unless a period's changes, and the ones that were given up, are exactly those that the stores have, and every table balances.
-func (d *Destination) checkBooks(ctx context.Context, tx pgx.Tx, partitions []partitionRow, from, until client.Timestamp, refused, audit client.Sum) error {
+func (d *Destination) checkBooks(ctx context.Context, tx pgx.Tx, partitions []partitionRow, from, until client.Timestamp, refused, audit client.Sum) (proofs []tableProof, _ error) {
 	var all []*books
 	var found client.Sum
 	for _, t := range d.tables {
 		b := &books{d: d, tx: tx, t: t, from: from, until: until}
 		if err := b.open(ctx, partitions); err != nil {
-			return err
+			return nil, err
 		}
 		if fault := b.period().Mistimed; fault != "" {
-			return sink.Fatal(fmt.Errorf("%s; %w", fault, errAltered))
+			return nil, sink.Fatal(fmt.Errorf("%s; %w", fault, errAltered))
 		}
 		all, found = append(all, b), found.Plus(b.period().Found)
 	}
 	if sum := found.Plus(refused); sum != audit {
-		return sink.Fatal(fmt.Errorf("the history has %d changes and %d were set aside, with digest %s, but the stores count %d with digest %s; %w",
+		return nil, sink.Fatal(fmt.Errorf("the history has %d changes and %d were set aside, with digest %s, but the stores count %d with digest %s; %w",
 			found.Count, refused.Count, sink.Hex(sum.Digest), audit.Count, sink.Hex(audit.Digest), errAltered))
 	}
 	if err := d.countSkipped(ctx, tx, from); err != nil {
-		return err
+		return nil, err
 	}
 	if err := d.checkDiscards(ctx, tx, partitions, from, until, refused); err != nil {
-		return err
+		return nil, err
 	}
-	var proofs []tableProof
 	for _, b := range all {
 		if err := b.close(ctx, partitions); err != nil {
-			return err
+			return nil, err
 		}
-		proofs = append(proofs, tableProof{b.t, b.period(), b.closing})
+		proofs = append(proofs, tableProof{b.t, since(partitions, b.t), b.period(), b.closing})
 	}
-	var batch pgx.Batch
-	d.queueReceipt(&batch, receiptFor(closedPeriod{from, until, audit.Count, refused.Count, sink.Hex(audit.Digest)}, proofs))
-	return tx.SendBatch(ctx, &batch).Close()
+	return proofs, nil
 }
 
 func (b *books) period() reading { return b.readings.between(b.from, b.until) }
@@ -76,14 +75,17 @@ func (b *books) open(ctx context.Context, partitions []partitionRow) (err error)
 		return fmt.Sprintf(`(SELECT coalesce(max(ts), 0), coalesce(sum(count), 0), coalesce(sum(values_digest), 0), coalesce(sum(columns_digest), 0),
 			coalesce(bool_and(columns = %d), true) FROM {states} WHERE name = %s)`, balanceOf(t).fingerprint(), name)
 	}
-	var closed client.Timestamp
+	var closed, signedAt client.Timestamp
+	var signedRows wide
 	err = b.tx.QueryRow(ctx, b.d.sql(`SELECT *, EXISTS (SELECT FROM {states} WHERE name = $3), EXISTS (SELECT FROM {states} WHERE name = $4 AND ts = 0),
-		(SELECT coalesce(max(until_ts), 0) FROM {closed} WHERE until_ts < $5) FROM `+opening("$1")+` timed, `+opening("$2")+` untimed`),
-		t.Name, t.Name+untimedSuffix, t.Name+restoredSuffix, t.Name+unreadSuffix, int64(b.until)).
-		Scan(&b.opened, &o[rowCount], &o[timedValues], &o[timedColumns], &b.comparable, nil, nil, &o[untimedValues], &o[untimedColumns], &b.untimedComparable, &b.restored, &b.suspect, &closed)
+		(SELECT coalesce(max(until_ts), 0) FROM {closed} WHERE until_ts < $5) FROM `+opening("$1")+` timed, `+opening("$2")+` untimed, `+opening("$6")+` signed`),
+		t.Name, t.Name+untimedSuffix, t.Name+restoredSuffix, t.Name+unreadSuffix, int64(b.until), t.Name+signedSuffix).
+		Scan(&b.opened, &o[rowCount], &o[timedValues], &o[timedColumns], &b.comparable, nil, nil, &o[untimedValues], &o[untimedColumns], &b.untimedComparable,
+			&signedAt, &signedRows, &o[signedValues], nil, nil, &b.restored, &b.suspect, &closed)
 	if err != nil {
 		return err
 	}
+	b.signed = signedAt == b.opened && signedRows == o[rowCount]
 	// The states stay errors until a close has read the rows.
 	b.suspect = b.suspect || slices.ContainsFunc(partitions, func(p partitionRow) bool { return p.Marks[t.Name].Doubted >= max(closed, 1) })
 	if b.lanes, err = b.d.readLanes(ctx, b.tx.Conn(), t, partitions); err != nil {
@@ -154,7 +156,7 @@ func (b *books) balance(ctx context.Context, want totals) (closing totals, unrea
 			return closing, false, err
 		}
 	}
-	if sealed && b.comparable && b.untimedComparable && !b.restored && !b.suspect && b.sealsAddUpTo(want, kept) {
+	if sealed && b.comparable && b.untimedComparable && b.signed && !b.restored && !b.suspect && b.sealsAddUpTo(want, kept) {
 		return want, slices.ContainsFunc(b.lanes, func(l lane) bool { return l.Seals.Read < b.until }), nil
 	}
 	if closing, err = b.sumRows(ctx, want); err == nil && sealed && !b.sealsAddUpTo(closing, kept) { // They were made from rows that have been mended since.
@@ -178,6 +180,8 @@ func (b *books) sumRows(ctx context.Context, want totals) (closing totals, err e
 		return closing, err
 	case !balances(rowCount):
 		fault = fmt.Errorf("there are %s rows at the period's end, and should be %s", closing[rowCount], want[rowCount])
+	case b.signed && !balances(signedValues):
+		fault = errors.New("a key, a timestamp or a value has been altered")
 	case b.restored && balances(untimedValues) && (balances(untimedColumns) || !b.untimedComparable) && !overlaps:
 	case !balances(timedValues):
 		fault = errors.New("a key, a timestamp or a value has been altered")
@@ -209,7 +213,7 @@ func (b *books) sealsAddUpTo(state totals, kept sealing) bool {
 
 func (b *books) carryForward(ctx context.Context, closing totals, unread bool) error {
 	t, fingerprint := b.t, balanceOf(b.t).fingerprint()
-	replaced := []string{t.Name, t.Name + untimedSuffix, t.Name + restoredSuffix, t.Name + filesSuffix}
+	replaced := []string{t.Name, t.Name + untimedSuffix, t.Name + signedSuffix, t.Name + restoredSuffix, t.Name + filesSuffix}
 	replaced = append(replaced, t.Name+".seal", t.Name+".scanned", t.Name+".written") // These are left by d2c6d7c4 and its witnessTrigger.
 	if !unread {                                                                      // The earlier states are worked out from this one.
 		replaced = append(replaced, t.Name+unreadSuffix)
@@ -233,6 +237,9 @@ func (b *books) carryForward(ctx context.Context, closing totals, unread bool) e
 func (b *books) storeTotals(ctx context.Context, sums totals) error {
 	fingerprint := balanceOf(b.t).fingerprint()
 	if err := b.store(ctx, b.t.Name, fingerprint, sums[rowCount], sums[timedValues], sums[timedColumns]); err != nil {
+		return err
+	}
+	if err := b.store(ctx, b.t.Name+signedSuffix, fingerprint, sums[rowCount], sums[signedValues], wide{}); err != nil {
 		return err
 	}
 	return b.store(ctx, b.t.Name+untimedSuffix, fingerprint, sums[rowCount], sums[untimedValues], sums[untimedColumns])

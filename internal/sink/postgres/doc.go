@@ -197,15 +197,16 @@
 // over every column of those changes, typed amounts and previous values included. Each bill is compared with that sum as you
 // read it, so an edited period gives an error and no bill.
 //
-//   - The sink sends each receipt just after the close, once the cluster's version is 4. The command prints when the cluster
-//     took the receipt, which should be soon after the period's end. A period that an earlier release closed has no receipt.
+//   - From cluster version 5 on, the cluster has each receipt before its close commits. At version 4 the sink sends it just
+//     afterwards, and compares none. A period that an early release closed has no receipt.
+//   - Receipts belong to one ledger, with its backups and splits, and not to its name.
 //   - Backups, their logs and standbys of the cluster carry the receipts. If a restored cluster lacks the latest ones, the
 //     sink sends them again from its own copies.
 //   - The cluster keeps at least the last 128 receipts whole, and one digest for each 128 before them. The sink's copies are
 //     in billing_state_sums, so never prune that table. Only the last 131,072 periods can be proved, which is fifteen years
 //     of hours.
-//   - The cluster has room for the receipts of about 25 ledgers. It drops those of a deleted sink when it needs the room,
-//     and otherwise the sink logs that it cannot store more.
+//   - The cluster has room for all receipts of about 25 ledgers. Beyond that it drops those of deleted sinks, and then the
+//     oldest of the largest ledger. It keeps the definitions of about 1,500 columns for each.
 //
 // # Changing the file
 //

@@ -76,7 +76,7 @@ func (d *Destination) readLanes(ctx context.Context, conn *pgx.Conn, t *table, p
 	}
 	lanes := make([]lane, partitions[0].Of)
 	for i := range lanes {
-		lanes[i] = lane{index: uint32(i), of: uint32(len(lanes)), Basis: fmt.Sprint(len(lanes), balanceOf(t).fingerprint(), " ", files)}
+		lanes[i] = lane{index: uint32(i), of: uint32(len(lanes)), Basis: fmt.Sprint(len(lanes), len(totals{}), balanceOf(t).fingerprint(), " ", files)}
 	}
 	if found, err := d.hasLanes(ctx, conn); !found || err != nil {
 		return lanes, err

@@ -312,15 +312,20 @@ func (w *writer) recordLetters(ctx context.Context, p sink.Progress) ([]sink.Dea
 	return letters, nil
 }
 
+// sumDiscards adds up a period's discards, and reports whether all have been recorded.
+func (d *Destination) sumDiscards(ctx context.Context, conn *pgx.Conn, partitions []partitionRow, from, until client.Timestamp) (given client.Sum, recorded bool, _ error) {
+	if slices.ContainsFunc(partitions, func(p partitionRow) bool { return !p.Progress.RecordsDiscardsAbove(from) }) {
+		return given, false, nil
+	}
+	err := conn.QueryRow(ctx, d.sql(`SELECT count(*), coalesce(sum(digest), 0) % 18446744073709551616 FROM {discards} WHERE NOT snapshot AND ts > $1 AND ts <= $2`),
+		int64(from), int64(until)).Scan(&given.Count, &given.Digest)
+	return given, err == nil, err
+}
+
 // checkDiscards fails unless each change that a period lacks has been given up on the user's order.
 func (d *Destination) checkDiscards(ctx context.Context, tx pgx.Tx, partitions []partitionRow, from, until client.Timestamp, refused client.Sum) error {
-	if slices.ContainsFunc(partitions, func(p partitionRow) bool { return !p.Progress.RecordsDiscardsAbove(from) }) {
-		return nil
-	}
-	var given client.Sum
-	err := tx.QueryRow(ctx, d.sql(`SELECT count(*), coalesce(sum(digest), 0) % 18446744073709551616 FROM {discards} WHERE NOT snapshot AND ts > $1 AND ts <= $2`),
-		int64(from), int64(until)).Scan(&given.Count, &given.Digest)
-	if err == nil && given != refused {
+	given, recorded, err := d.sumDiscards(ctx, tx.Conn(), partitions, from, until)
+	if recorded && given != refused {
 		return sink.Fatal(fmt.Errorf(d.sql("the history lacks %d changes, and {discards} has %d, which are not the same; the period stays open: "+
 			"restore all of the sink's tables from one backup, that one too"), refused.Count, given.Count))
 	}

@@ -40,6 +40,19 @@ func (d *Destination) recordLosses(ctx context.Context, conn *pgx.Conn, feed sin
 	if err != nil || len(losses) == 0 {
 		return err
 	}
+	return d.markLosses(ctx, conn, d.open.Add(d.cfg.Period), losses...)
+}
+
+// hasMark reports whether a period is marked with a loss that meets a condition.
+func (d *Destination) hasMark(ctx context.Context, conn *pgx.Conn, end time.Time, condition string) (bool, error) {
+	marked, err := exists(ctx, conn, d.own.plus(ownSuffixes["{losses}"]))
+	if marked {
+		err = conn.QueryRow(ctx, d.sql(`SELECT EXISTS (SELECT FROM {losses} WHERE period_end = $1 AND `+condition+`)`), end).Scan(&marked)
+	}
+	return marked, err
+}
+
+func (d *Destination) markLosses(ctx context.Context, conn *pgx.Conn, end time.Time, losses ...client.Loss) error {
 	// Earlier releases did not make the table. Making it only now spares an upgrade the privilege.
 	found, err := exists(ctx, conn, d.own.plus(ownSuffixes["{losses}"]))
 	if err == nil && !found {
@@ -50,7 +63,7 @@ func (d *Destination) recordLosses(ctx context.Context, conn *pgx.Conn, feed sin
 	}
 	var batch pgx.Batch
 	for _, l := range losses {
-		batch.Queue(d.sql(`INSERT INTO {losses} VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING`), d.open.Add(d.cfg.Period), l.ID, int64(l.From), int64(l.Until), l.Cause)
+		batch.Queue(d.sql(`INSERT INTO {losses} VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING`), end, l.ID, int64(l.From), int64(l.Until), l.Cause)
 	}
 	return conn.SendBatch(ctx, &batch).Close()
 }
@@ -62,11 +75,7 @@ func (d *Destination) allowForLostRanges(ctx context.Context, conn *pgx.Conn, en
 	if audit == applied {
 		return audit, nil
 	}
-	marked, err := exists(ctx, conn, d.own.plus(ownSuffixes["{losses}"]))
-	if marked {
-		err = conn.QueryRow(ctx, d.sql(`SELECT EXISTS (SELECT FROM {losses} WHERE period_end = $1 AND from_ts = 0)`), end).Scan(&marked)
-	}
-	if err != nil || !marked {
+	if marked, err := d.hasMark(ctx, conn, end, "from_ts = 0"); err != nil || !marked {
 		return audit, err
 	}
 	slog.Warn("a period closes on the changes that the sink has applied, since the stores have lost some", "period_end", end, "applied", applied.Count, "stores", audit.Count)

@@ -87,9 +87,9 @@ const (
 	readIsSealed
 	readBill
 	readPrevious
-	readPut                  // The four hashes of the new version.
-	readBefore = readPut + 4 // Those of the previous one.
-	readTyped  = readBefore + 4
+	readPut                  // The five hashes of the new version.
+	readBefore = readPut + 5 // Those of the previous one.
+	readTyped  = readBefore + 5
 )
 
 // query converts each JSON value once, which is most of its work. PostgreSQL would do so again for every hash.

@@ -47,7 +47,7 @@ func (w *wide) UnmarshalText(text []byte) error {
 func (w *wide) Scan(value any) error { return w.UnmarshalText(fmt.Append(nil, value)) }
 
 // totals are the terms of a table's books, in the order of balance.sums.
-type totals [5]wide
+type totals [6]wide
 
 const (
 	rowCount = iota
@@ -55,6 +55,7 @@ const (
 	timedColumns
 	untimedValues
 	untimedColumns
+	signedValues
 )
 
 func (t totals) plus(o totals) totals {
@@ -66,5 +67,5 @@ func (t totals) plus(o totals) totals {
 
 // targets returns where to scan the columns of balance.sums.
 func (t *totals) targets() []any {
-	return []any{&t[rowCount], &t[timedValues], &t[timedColumns], &t[untimedValues], &t[untimedColumns]}
+	return []any{&t[rowCount], &t[timedValues], &t[timedColumns], &t[untimedValues], &t[untimedColumns], &t[signedValues]}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,7 +29,7 @@ type Verified struct {
 
 // Verify works a closed period's receipt out again from the tables, and compares it with the cluster's. It only reads, and believes none of the stored sums.
 // The destination's Period is taken from the closed period.
-func (d *Destination) Verify(ctx context.Context, end time.Time, kept client.SinkReceipts) (v Verified, err error) {
+func (d *Destination) Verify(ctx context.Context, end time.Time, feed sink.Feed) (v Verified, err error) {
 	conn, err := d.connectToCheck(ctx)
 	if err != nil {
 		return v, err
@@ -48,7 +49,7 @@ func (d *Destination) Verify(ctx context.Context, end time.Time, kept client.Sin
 		return v, err
 	}
 	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(pgx.Tx) (err error) {
-		v, err = named.verify(ctx, conn, end, kept)
+		v, err = named.verify(ctx, conn, end, feed)
 		return err
 	})
 	if pg, refused := asRefusal(err); refused {
@@ -74,7 +75,7 @@ func (d *Destination) adoptHashes(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
-func (d *Destination) verify(ctx context.Context, conn *pgx.Conn, end time.Time, kept client.SinkReceipts) (v Verified, _ error) {
+func (d *Destination) verify(ctx context.Context, conn *pgx.Conn, end time.Time, feed sink.Feed) (v Verified, _ error) {
 	partitions, err := d.beginLooking(ctx, conn, d.tables)
 	if errors.Is(err, errChanging) {
 		return v, errors.New("the tables file is not the one that the sink runs with")
@@ -94,11 +95,15 @@ func (d *Destination) verify(ctx context.Context, conn *pgx.Conn, end time.Time,
 	if d.cfg.Period = v.End.Sub(v.Start); p.From != client.LastBefore(v.Start) || p.Until != client.LastBefore(v.End) || d.cfg.Period <= 0 {
 		return v, errors.New(d.sql("the period's row in {closed} has been altered"))
 	}
+	kept, err := feed.SinkLedger(ctx, client.SinkLedgerRequest{As: client.SinkReport{Name: d.cfg.Name}, Ledger: ledgerID(partitions), After: p.From})
+	if err != nil {
+		return v, err
+	}
 	want, err := kept.Find(p.Until, func(first, last client.Timestamp) ([]client.SinkReceipt, error) {
 		return d.readReceipts(ctx, conn, first, last)
 	})
 	if errors.Is(err, client.ErrNoSinkReceipt) {
-		return v, fmt.Errorf("%w: if it has just been closed, or the cluster has just been restored or upgraded, run the sink, which sends it; a period that an earlier release closed has none", err)
+		return v, fmt.Errorf("%w: if the cluster has just been restored or upgraded, run the sink, which sends it; a period that an early release closed has none, nor has one that was closed with --accept-loss "+BillsLoss+"ID", err)
 	} else if err != nil {
 		return v, err
 	}
@@ -110,19 +115,41 @@ func (d *Destination) verify(ctx context.Context, conn *pgx.Conn, end time.Time,
 		}
 		proofs = append(proofs, proof)
 	}
-	got := receiptFor(p, proofs)
-	if got.Digest != want.Digest {
+	got, coverage, counted := earlierReceiptFor(p, proofs), cmp.Or(kept.Coverage, &client.SinkCoverage{}), true
+	if !isEarlierForm(want) {
+		got = receiptFor(p, proofs, coverage.Tables)
+		if counted, err = d.hasItsCounts(ctx, conn, partitions, p, proofs); err != nil {
+			return v, err
+		}
+	}
+	if got.Digest != want.Digest || !counted {
 		return v, errors.New("the period's changes, their previous values or the state at its end are not those that it was closed with; restore the sink's tables from a backup")
+	}
+	for column, is := range d.schema.Columns {
+		if was := coverage.Columns[column]; was != "" && !tables.Widens(was, is) && !tables.Widens(is, was) {
+			return v, fmt.Errorf("the column %s is %q, and periods were closed with %q; restore the sink's tables from a backup", column, is, was)
+		}
 	}
 	if got.Columns == want.Columns && got.Typed != want.Typed {
 		return v, errors.New("the period's typed columns, or a value in its state, are not those that it was closed with; restore the sink's tables from a backup")
 	}
-	for i := 0; got.Columns != want.Columns && i < len(d.tables); i++ { // The columns have been edited since.
+	for i := 0; (!isEarlierForm(want) || got.Columns != want.Columns) && i < len(d.tables); i++ {
 		if err := d.checkTypedAt(ctx, conn, d.tables[i], p); err != nil {
 			return v, err
 		}
 	}
 	return Verified{v.Start.UTC(), v.End.UTC(), p.Count, p.Refused, p.Digest, want.Kept.Time()}, nil
+}
+
+// hasItsCounts reports whether a period's row agrees with its changes and its discards. No receipt has those counts, which are over all tables.
+func (d *Destination) hasItsCounts(ctx context.Context, conn *pgx.Conn, partitions []partitionRow, p closedPeriod, proofs []tableProof) (bool, error) {
+	digest, malformed := strconv.ParseUint(p.Digest, 16, 64)
+	refused := client.Sum{Count: p.Count, Digest: digest}
+	for _, proof := range proofs {
+		refused = sink.Minus(refused, proof.period.Found)
+	}
+	given, recorded, err := d.sumDiscards(ctx, conn, partitions, p.From, p.Until)
+	return malformed == nil && refused.Count == p.Refused && (given == refused || !recorded), err
 }
 
 // prove reads a table's changes in a period, and its state at the end if it has one.
@@ -145,12 +172,12 @@ func (d *Destination) prove(ctx context.Context, conn *pgx.Conn, t *table, p clo
 	return proof, err
 }
 
-// checkTypedAt works out from the values the typed columns of a period's state and of its previous values.
+// checkTypedAt works out from the values the typed columns of a period's state, of its changes and of their previous values.
 func (d *Destination) checkTypedAt(ctx context.Context, conn *pgx.Conn, t *table, p closedPeriod) error {
 	for _, r := range d.relationsOf([]*table{t}) {
 		filter := fmt.Sprintf("ts <= %d", p.Until)
 		if r.isHistory() {
-			filter = fmt.Sprintf("ts > %d AND before_ts <= %d", p.From, p.Until)
+			filter = fmt.Sprintf("ts > %d AND (ts <= %d OR before_ts <= %[2]d)", p.From, p.Until)
 		}
 		err := (&writer{d: d, conn: conn}).compareDerivedWhere(ctx, r, filter, func(fault error) error {
 			if errors.As(fault, new(*tables.MisfitError)) {
