@@ -37,6 +37,8 @@ type connection struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
+	// stallPatience outlasts the connection. See stream.leaveIfStalled.
+	stallPatience *atomic.Int64
 	// reconnects is the Reader's count.
 	reconnects *atomic.Int64
 }
@@ -45,7 +47,7 @@ func (f *follower) try(ctx context.Context) (*connection, error) {
 	req := f.req
 	conn := &connection{
 		client: f.client, relay: f.relay, keys: req.GetKeys(), snapshot: req.GetSnapshotOnly(), silence: f.silence, slowLink: f.slowLink,
-		reconnects: &f.reader.reconnects,
+		reconnects: &f.reader.reconnects, stallPatience: &f.stallPatience,
 	}
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	if err := conn.open(req); err != nil {

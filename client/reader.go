@@ -79,6 +79,7 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 		r.noteLoaded = func(at *Checkpoint) { c.noteLoaded(o.Consumer, at) }
 	}
 	f := &follower{reader: r, client: c, req: req, relay: relayed, retry: retrier{client: c}, silence: c.cfg.Silence}
+	f.stallPatience.Store(int64(catchUpPatience))
 	conn, err := f.connect(ctx)
 	if err != nil {
 		cancel(nil)
@@ -227,14 +228,15 @@ func (r *Reader) Close() {
 
 // A follower is the Reader's goroutine.
 type follower struct {
-	reader   *Reader
-	client   *Client
-	req      *pb.FeedRequest // The current connection's.
-	relay    *relay
-	lineage  *lineage
-	retry    retrier
-	silence  time.Duration
-	slowLink bool // See stream.connect.
+	reader        *Reader
+	client        *Client
+	req           *pb.FeedRequest // The current connection's.
+	relay         *relay
+	lineage       *lineage
+	retry         retrier
+	silence       time.Duration
+	slowLink      bool         // See stream.connect.
+	stallPatience atomic.Int64 // A time.Duration.
 }
 
 // errAskAgain ends a healthy connection, because the request has to change.
@@ -328,6 +330,7 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 		if b.Checkpoint != nil || len(b.Rows) > 0 {
 			// Later connections need no more patience than the first had.
 			f.silence = f.client.cfg.Silence
+			f.stallPatience.Store(int64(catchUpPatience))
 		}
 		received := b.bytes()
 		if b, err = l.accept(b); err != nil {

@@ -59,6 +59,7 @@ type stream struct {
 	raced          bool        // It is a leg of a race.
 	outpaced       atomic.Bool // A twin would do better, and the race has yet to hear of that.
 	rivalled       atomic.Bool // Another stream is in a race with it.
+	gainedAt       time.Time   // When it last brought more than a sign of life, or was opened.
 	stuckFor       int         // Heartbeats since the last checkpoint or row.
 	nodeCheckpoint Timestamp   // In the last heartbeat.
 	ended          bool
@@ -98,6 +99,7 @@ func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (_ *st
 		return nil, broken("%s did not start where it was asked to", address)
 	}
 	s.from, s.history, s.warning = Timestamp(first.GetFrom()), first.GetHistory(), first.GetWarning()
+	s.gainedAt = time.Now()
 	s.newConsumer, s.withRows, s.lostRanges = first.GetNewConsumer(), first.GetSnapshot(), first.GetLostRanges()
 	return s, nil
 }
@@ -179,7 +181,7 @@ func (s *stream) next() (Batch, error) {
 	for !s.ended {
 		began := time.Now()
 		m, err := s.receive()
-		if s.delivery.waited += time.Since(began); err != nil {
+		if s.delivery.noteWait(time.Since(began)); err != nil {
 			return Batch{}, err
 		}
 		s.ended = m.GetEnd()
@@ -187,12 +189,16 @@ func (s *stream) next() (Batch, error) {
 		if s.hadRows || m.GetCheckpoint() != nil {
 			s.stuckFor = 0
 		}
+		if s.hadRows || m.GetCheckpoint() != nil || len(m.GetChanges()) > 0 {
+			s.gainedAt = time.Now()
+		}
 		if c := m.GetCheckpoint(); c != nil && !s.conn.snapshot {
 			s.noteCheckpoint(Timestamp(c.GetTs()))
 		}
 		if h := m.GetHeartbeat(); h != nil {
 			// A snapshot that brings rows needs nothing of the node's checkpoint.
 			if !s.hadRows {
+				s.leaveIfStalled(Timestamp(h.GetNodeCheckpoint()))
 				s.leaveIfBehind(Timestamp(h.GetNodeCheckpoint()))
 			}
 			s.hadRows = false

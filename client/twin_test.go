@@ -96,7 +96,8 @@ func readFirst(t *testing.T, nodes ...pb.FeedServer) error {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	conn := &connection{client: c, silence: time.Minute}
+	conn := &connection{client: c, silence: time.Minute, stallPatience: new(atomic.Int64)}
+	conn.stallPatience.Store(int64(3 * time.Second))
 	conn.ctx, conn.cancel = context.WithTimeout(t.Context(), time.Minute)
 	defer conn.cancel()
 	s, err := conn.openStream(captureNode{address: addresses[0]}, &pb.FeedRequest{})
@@ -119,13 +120,59 @@ func TestAReaderThatIsCatchingUpGivesItsNodeTimeToGatherSpeed(t *testing.T) {
 		var d delivery
 		var leftAt time.Duration
 		for elapsed := time.Duration(0); elapsed < 3*time.Minute && leftAt == 0; elapsed += time.Second {
-			if d.losesGround(c.deficit(elapsed), true, time.Unix(1<<30, 0).Add(elapsed)) {
+			if d.losesGround(c.deficit(elapsed), true, false, time.Unix(1<<30, 0).Add(elapsed)) {
 				leftAt = elapsed
 			}
 		}
 		if leftAt != c.leavesAt {
 			t.Errorf("%s: it left after %s, want %s", name, leftAt, c.leavesAt)
 		}
+	}
+}
+
+// A narrowNode's feed is an hour behind, and each of its messages is long in coming.
+type narrowNode struct {
+	pb.UnimplementedFeedServer
+}
+
+func (narrowNode) Describe(context.Context, *pb.FeedDescribeRequest) (*pb.FeedNode, error) {
+	return &pb.FeedNode{ClusterId: 1, Checkpoint: uint64(timestamp.At(time.Now()))}, nil
+}
+
+func (narrowNode) Read(_ *pb.FeedRequest, stream pb.Feed_ReadServer) error {
+	from := uint64(timestamp.At(time.Now().Add(-time.Hour)))
+	err := stream.Send(&pb.FeedBatch{From: &from})
+	for until := time.Now().Add(catchUpPatience - time.Second); err == nil && time.Now().Before(until); time.Sleep(slowMessage * 3 / 2) {
+		from++
+		err = stream.Send(&pb.FeedBatch{Checkpoint: &pb.FeedCheckpoint{Ts: from}})
+	}
+	return stream.Send(&pb.FeedBatch{End: true})
+}
+
+func TestAStreamThatIsFarBehindDoesNotWaitForASlowLinkToGatherSpeed(t *testing.T) {
+	t.Parallel()
+	err := readFirst(t, narrowNode{}, narrowNode{})
+	if left, ok := errors.AsType[*nodeError](err); !ok || !errors.Is(left.err, errTrailing) {
+		t.Errorf("the stream ended with: %v", err)
+	}
+}
+
+// A stalledNode is up to date, and its feed gets no further.
+type stalledNode struct{ narrowNode }
+
+func (stalledNode) Read(_ *pb.FeedRequest, stream pb.Feed_ReadServer) error {
+	err := stream.Send(&pb.FeedBatch{From: new(uint64(timestamp.At(time.Now().Add(-time.Minute))))})
+	for ; err == nil; time.Sleep(50 * time.Millisecond) {
+		err = stream.Send(&pb.FeedBatch{Heartbeat: &pb.FeedHeartbeat{NodeCheckpoint: uint64(timestamp.At(time.Now()))}})
+	}
+	return err
+}
+
+func TestAStreamLeavesANodeThatIsUpToDateAndSendsOnlyHeartbeats(t *testing.T) {
+	t.Parallel()
+	err := readFirst(t, stalledNode{}, stalledNode{})
+	if left, ok := errors.AsType[*nodeError](err); !ok || !errors.Is(left.err, errStalled) {
+		t.Errorf("the stream ended with: %v", err)
 	}
 }
 

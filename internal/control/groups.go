@@ -45,6 +45,9 @@ func (s service) ReportToGroup(ctx context.Context, req *pb.ReportToGroupRequest
 				return nil
 			}
 		}
+		if s.node.Version.Active() >= version.Fifth {
+			horizon.NoteReturn(r, req)
+		}
 		assignment, err := horizon.Report(r, req, now)
 		resp = &pb.ReportToGroupResponse{Assignment: assignment, Deletions: req.Deletions}
 		old, tooOld := errors.AsType[*timestamp.TooOldError](err)

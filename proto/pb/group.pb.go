@@ -542,7 +542,10 @@ type GroupRecord struct {
 	// The last that has been handed out.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// When the last report was recorded.
-	Heard         uint64 `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	Heard uint64 `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	// So many workers have come back after being dropped, while the group's checkpoint stood at stuck_at. From cluster version 5 on.
+	Returns       uint32 `protobuf:"varint,5,opt,name=returns,proto3" json:"returns,omitempty"`
+	StuckAt       uint64 `protobuf:"varint,6,opt,name=stuck_at,json=stuckAt,proto3" json:"stuck_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +604,20 @@ func (x *GroupRecord) GetEpoch() uint64 {
 func (x *GroupRecord) GetHeard() uint64 {
 	if x != nil {
 		return x.Heard
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetReturns() uint32 {
+	if x != nil {
+		return x.Returns
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetStuckAt() uint64 {
+	if x != nil {
+		return x.StuckAt
 	}
 	return 0
 }
@@ -860,12 +877,14 @@ const file_group_proto_rawDesc = "" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x17\n" +
 	"\atoo_old\x18\x03 \x01(\x04R\x06tooOld\x12\x1c\n" +
 	"\tdeletions\x18\x04 \x01(\x04R\tdeletions\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\bR\adeleted\"\xba\x02\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\"\xef\x02\n" +
 	"\vGroupRecord\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .rangefeed.v1.GroupRecord.WorkerR\aworkers\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x04R\x04done\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\x04R\x05heard\x1a\xae\x01\n" +
+	"\x05heard\x18\x04 \x01(\x04R\x05heard\x12\x18\n" +
+	"\areturns\x18\x05 \x01(\rR\areturns\x12\x19\n" +
+	"\bstuck_at\x18\x06 \x01(\x04R\astuckAt\x1a\xae\x01\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -23,6 +23,8 @@ BLIND = (1 << 64) - 1
 _MAX_SETBACKS, _BULKY_BYTES, _SETBACK_SECONDS = 5, 128 << 10, 10.0
 """Stalls have attempts dropped, and two phases would then hold the checkpoint back. So those follow only after so many
 drops of a bulky transaction, whose parts a narrow link may never deliver together, and otherwise after so long."""
+_BULKY_SHARE = 6
+"""A bulky one stops sooner once its attempts have taken this part of its time, or there would be none left for two phases."""
 _FIRST_ANSWER_SECONDS = 1.0
 """If no part has committed by then, each gets a thread that looks after it."""
 _DROPPED, _NOT_TAKEN = "the transaction was dropped", "this store takes no sequenced commits"
@@ -50,7 +52,7 @@ class OneCall:
 
     def commit(self, keys: list[bytes]) -> int | None:
         """Returns the commit timestamp, or None if two phases are needed. It raises Aborted or Unknown."""
-        patience, setbacks, since = Patience(self._seconds), 0, 0.0
+        patience, setbacks, since, began = Patience(self._seconds), 0, 0.0, time.monotonic()
         try:
             while True:
                 shares: list[Share] = []
@@ -68,6 +70,8 @@ class OneCall:
                 if not verdict.locked:
                     setbacks, since = setbacks + 1, since or time.monotonic()
                     bulky = sum(size for _, _, size in shares) > _BULKY_BYTES
+                    if bulky and time.monotonic() - began >= self._seconds / _BULKY_SHARE:
+                        return None
                     if setbacks >= _MAX_SETBACKS and (bulky or time.monotonic() - since >= min(_SETBACK_SECONDS, self._seconds / 2)):
                         return None
                 patience.wait(verdict.why)

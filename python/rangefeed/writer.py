@@ -139,7 +139,13 @@ class Database:
     def _attempt(self, work: Callable[["Transaction"], object], turn: Turn | None, *, blind: bool, again: bool) -> int | Aborted:
         place, txn, succeeded = self._window.enter(ahead=again), None, None
         try:
-            outcome = _attempt(work, txn := self._begin(blind=blind, admitted=True))
+            try:
+                txn = self._begin(blind=blind, admitted=True)
+            except Overloaded:
+                raise
+            except Unavailable as failure:
+                raise aborted_by(failure) from failure
+            outcome = _attempt(work, txn)
             succeeded = _success_of(outcome)
             return outcome
         except (Overloaded, Unknown):

@@ -6,7 +6,7 @@ import pickle
 import unittest
 from unittest import mock
 
-from rangefeed import Refused, one_call
+from rangefeed import Refused, Unavailable, one_call
 from rangefeed.channels import Unanswered
 from rangefeed.stores import Place
 from rangefeed.wire import Message, pack
@@ -113,6 +113,16 @@ class OneCall(unittest.TestCase):
         self.assertEqual(Scripted(left=[DROPPED, NOT_TAKEN] * 3 + [COMMITTED]).writing("a").commit(), 500)
         bulky = dict.fromkeys("az", "v" * 100_000)
         self.assertEqual(Scripted(left=[DROPPED] * 5, right=[DROPPED] * 5).write(bulky), 106)
+
+    def test_two_phases_follow_one_drop_of_a_bulky_transaction_that_was_long_in_being_sent(self) -> None:
+        with mock.patch.object(one_call, "_BULKY_SHARE", float("inf")):
+            self.assertEqual(Scripted(left=[DROPPED], right=[DROPPED]).write(dict.fromkeys("az", "v" * 100_000)), 102)
+            self.assertEqual(Scripted(left=[DROPPED, COMMITTED]).write({"a": "v"}), 500)
+
+    def test_a_write_that_gets_no_timestamp_is_aborted(self) -> None:
+        db = Scripted()
+        db._stores.timestamp = mock.Mock(side_effect=Unavailable("control has no quorum"))
+        self.assertRaises(Aborted, db.write, {"a": "v"})
 
     def test_a_start_that_is_shed_is_never_sent(self) -> None:
         for protocol in b"sequenced", b"two-phase":

@@ -31,6 +31,11 @@ const (
 	// have leapt. Shorter leaps cannot be told from time, and leases hold as long as those add up to no more than this within one lease.
 	maxCountedSilence = time.Second
 	dropAfter         = pb.GroupLease + recordEvery + maxCountedSilence
+
+	// A group is stuck while its checkpoint stays within stuckWithin, since each owner may get a little nearer to the change that stops them all.
+	stuckWithin = time.Second
+	// Each further worker that comes back to a stuck group multiplies its patience, up to the time that a worker has for one event.
+	patienceFactor, maxPatience = 4, 5 * time.Minute
 )
 
 // ErrNoGroup refuses a report for a name that does not exist.
@@ -188,8 +193,37 @@ func (g group) passTime(heard *worker, now timestamp.TS) {
 		if w.Heard = uint64(timestamp.TS(w.Heard).Add(excused)); w == heard {
 			w.Heard = max(w.Heard, uint64(now))
 		}
-		return now.Sub(timestamp.TS(w.Heard)) > dropAfter
+		return now.Sub(timestamp.TS(w.Heard)) > g.patience()
 	})
+}
+
+// NoteReturn comes before Report. A worker that comes back after it was dropped had not died. If that keeps happening while the group gets no
+// further, some change keeps each owner from reporting, as a handler does that holds Python's lock. It would go round the workers for ever.
+func NoteReturn(r *pb.HorizonRecord, req *pb.ReportToGroupRequest) {
+	report := req.Report
+	h := Find(r, report.Group)
+	if h.GetGroup() == nil || h.Admit(req.Owner) != nil || report.CrewSize > 0 || report.Epoch == 0 || report.Leave {
+		return
+	}
+	if g := (group{h, h.Group}); g.find(report) == nil && len(g.Workers) < maxWorkers {
+		if !g.isStuck() {
+			g.StuckAt, g.Returns = h.Ts, 0
+		}
+		g.Returns++
+	}
+}
+
+func (g group) isStuck() bool {
+	return g.Returns > 0 && timestamp.TS(g.hold.Ts).Sub(timestamp.TS(g.StuckAt)) <= stuckWithin
+}
+
+// patience returns how long a worker may be silent.
+func (g group) patience() time.Duration {
+	patience := dropAfter
+	for n := g.Returns; n > 1 && g.isStuck() && patience < maxPatience; n-- {
+		patience *= patienceFactor
+	}
+	return min(patience, maxPatience)
 }
 
 // doneOf returns 0 for a slot that has yet to get its rows.

@@ -142,7 +142,13 @@ public final class Database implements AutoCloseable {
       Transaction txn = null;
       try (Window.Place place = window.enter(abort != null)) {
         place.ending = Window.Ending.OVERLOADED;
-        txn = begin(kind, true);
+        try {
+          txn = begin(kind, true);
+        } catch (Overloaded refusal) {
+          throw refusal;
+        } catch (RuntimeException failure) {
+          throw new Aborted(failure);
+        }
         place.ending = Window.Ending.UNMEASURED;
         work.run(txn);
         try {

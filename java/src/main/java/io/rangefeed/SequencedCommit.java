@@ -34,6 +34,8 @@ final class SequencedCommit {
    * transaction that is larger than a part, which a narrow link may never deliver together, and otherwise after DROPS_MS.
    */
   private static final long MAX_DROPS = 5, DROPS_MS = 10_000;
+  /** A large one stops sooner once its attempts have taken this part of its time, or there would be none left for two phases. */
+  private static final long BULKY_SHARE = 6;
   /** If no part has committed by then, each gets a thread that looks after it. */
   private static final long FIRST_ANSWER_MS = 1_000;
 
@@ -73,6 +75,7 @@ final class SequencedCommit {
   /** Returns the commit timestamp, or zero if two phases are needed. It may be called again after Unknown. */
   long commit() throws Aborted, Unknown {
     Patience patience = cluster.patience();
+    long began = Patience.millis();
     try {
       for (long drops = 0, dropsUntil = 0; drops < MAX_DROPS || bytesOf(mutations) <= MAX_PART_BYTES && Patience.millis() < dropsUntil; ) {
         List<List<Mutation>> parts = null;
@@ -95,6 +98,9 @@ final class SequencedCommit {
           case DROPPED, NOT_TAKEN -> dropsUntil = drops++ > 0 ? dropsUntil : Patience.millis() + Math.min(DROPS_MS, cluster.giveUpMs() / 2);
         }
         inDoubt = null;
+        if (verdict.finding == Finding.DROPPED && Patience.millis() - began >= cluster.giveUpMs() / BULKY_SHARE && bytesOf(mutations) > MAX_PART_BYTES) {
+          break;
+        }
         patience.await(verdict.why);
       }
       return 0;
