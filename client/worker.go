@@ -26,6 +26,7 @@ type Worker struct {
 	close   context.CancelFunc
 	leftAt  atomic.Pointer[time.Time] // When Next last returned. It is nil during Next.
 
+	portion    portion
 	assignment Assignment
 	feed       *workerFeed
 	waiting    *Batch    // Read, but not yet handed out.
@@ -68,10 +69,11 @@ func (w *Worker) absent() bool {
 	return w.open.Err() != nil || at != nil && time.Since(*at) > maxAbsence
 }
 
-// Next waits for the next batch. Slots are handed over during this call, once the last batch has ended with a checkpoint.
+// Next waits for the next batch, which has no more than the program has lately handled in a few seconds.
+// Slots are handed over during this call, once the last batch has ended with a checkpoint.
 // If ctx ends first, the Worker stays usable; any other error is final.
 func (w *Worker) Next(ctx context.Context) (Batch, error) {
-	w.leftAt.Store(nil)
+	w.portion.took(time.Since(*w.leftAt.Swap(nil)))
 	defer func() { w.leftAt.Store(new(time.Now())) }()
 	for {
 		s, err := w.member.Standing()
@@ -105,8 +107,8 @@ func (w *Worker) Next(ctx context.Context) (Batch, error) {
 }
 
 func (w *Worker) handOut() Batch {
-	b := *w.waiting
-	if w.waiting, w.amid = nil, (w.amid || len(b.Changes) > 0) && b.Checkpoint == nil; b.Checkpoint != nil {
+	b, rest := w.portion.cut(*w.waiting)
+	if w.waiting, w.amid = rest, (w.amid || len(b.Changes) > 0) && b.Checkpoint == nil; b.Checkpoint != nil {
 		w.checkpoint = b.Checkpoint.TS
 	}
 	return b
