@@ -82,6 +82,7 @@ var gated = map[string]string{
 
 // gatedFifth names the file in internal/ that keeps a node from sending or storing it before version 5.
 var gatedFifth = map[string]string{
+	"SinkReport.endpoint":               "control/sink_records.go",
 	"HistoryRequest.Kind.KIND_PREVIOUS": "capture/serve/previous.go",
 	"Claim.quiet_since":                 "capture/serve/renew.go",
 	"Hold.renewed":                      "capture/serve/renew.go",

@@ -86,6 +86,8 @@ type SinkReport struct {
 	// Place is a hash of where the destination is, or zero. If the hold of Name was for another place, this destination may
 	// be a copy. The cluster then keeps that hold as the consumer NAME.at-PLACE, until a sink acknowledges from there again.
 	Place uint32
+	// Endpoint is a hash of where else the process sends, or zero. From cluster version 5 on, StandsBy takes it for a part of the Place.
+	Endpoint uint32
 	// Activity says what it has long been waiting for, or else what it does in the background. The cluster keeps 96 characters of ASCII.
 	Activity string
 	// Load is set while a snapshot is being copied.
@@ -165,7 +167,7 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
 		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
 		Length: r.Length, GivenUp: r.GivenUp, Discards: r.Discards.encode(), Owned: (*uint64)(r.Owned),
-		Activity: r.Activity, Place: r.Place, LoadBegan: (*uint64)(r.LoadBegan),
+		Activity: r.Activity, Place: r.Place, Endpoint: r.Endpoint, LoadBegan: (*uint64)(r.LoadBegan),
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
 		consumer := &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()}

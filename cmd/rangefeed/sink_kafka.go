@@ -132,7 +132,8 @@ func kafkaFormatFlags(cmd *cobra.Command, cfg *kafka.Config) func() error {
 		case u.User != nil:
 			options, u.User = append(options, sr.BasicAuth(u.User.Username(), password)), nil // Errors quote the URL.
 		}
-		cfg.Registry, err = sr.NewClient(append(options, sr.URLs(u.String()))...)
+		cfg.RegistryURL = u.String()
+		cfg.Registry, err = sr.NewClient(append(options, sr.URLs(cfg.RegistryURL))...)
 		return errors.Join(err, trust.Check(), refuseUnused(cmd, "with --format avro", "debezium-schemas"))
 	}
 }

@@ -113,7 +113,11 @@ func pauseSink(ctx context.Context, c *client.Client, name string) (client.SinkR
 		i := slices.IndexFunc(s.Partitions, func(p adminapi.Sink) bool {
 			return p.IsAlive() && (p.State != string(client.SinkPaused) || p.Heard < s.Paused)
 		})
+		silent := slices.IndexFunc(s.Partitions, func(p adminapi.Sink) bool { return p.State == adminapi.SinkSilent })
 		switch {
+		case i < 0 && silent >= 0:
+			return found, fmt.Errorf("the order stands, but %s on %s is silent, and may still write if it is only stalled or cut off; make sure that its process has ended, or run this again once it reports",
+				s.Partitions[silent].Name, s.Partitions[silent].Host)
 		case i < 0:
 			return found, nil
 		case s.Paused == 0:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,7 @@ id and the same bytes. Requests are signed as Standard Webhooks prescribes.`,
 		Example: `  export RANGEFEED_SECRET=whsec_$(openssl rand -base64 32)
   rangefeed sink webhook --name dispatch --to https://dispatch.example/changes`,
 	}
-	var cfg webhook.Config
+	cfg := webhook.Config{Reached: new(atomic.Bool)}
 	f := cmd.Flags()
 	f.StringVar(&cfg.URL, "to", "", "the endpoint's `URL` (required)")
 	f.StringVar(&cfg.Secret, "secret", "", "the `SECRET` that signs requests (default: one that is made and kept in the outbox, as the file secret)")

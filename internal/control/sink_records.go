@@ -95,6 +95,9 @@ func (s *server) leaveOutNewer(report *pb.SinkReport) {
 	if !s.keepsSinkRecords() {
 		report.Activity = ""
 	}
+	if s.node.Version.Active() < version.Fifth {
+		report.Endpoint = 0
+	}
 }
 
 func (s service) SaveSinkRecords(ctx context.Context, req *pb.SaveSinkRecordsRequest) (*pb.CarriedSinkRecords, error) {

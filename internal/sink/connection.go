@@ -259,7 +259,11 @@ func (r *runner) copyChanges(ctx context.Context, w Writer, p Progress) (err err
 	if p, err = r.pumpReloads(ctx, w, p); err != nil {
 		return err
 	}
-	if p, err = r.pumpChanges(ctx, w, p, r.cfg.Until); err != nil {
+	until := r.cfg.Until
+	if r.cfg.DiscardUntil != nil && until != nil && *until == 0 { // The versions that the order means may lie above the checkpoint.
+		until = new(min(*r.cfg.DiscardUntil, r.discards.asOf))
+	}
+	if p, err = r.pumpChanges(ctx, w, p, until); err != nil {
 		return err
 	}
 	return r.partitions.finish(ctx, w, p, r.commit)

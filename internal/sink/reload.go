@@ -291,7 +291,7 @@ func (r *runner) reloadSlice(ctx context.Context, w Writer, p Progress, a *activ
 	}
 	sweep := Sweep{Order: a.Order, Through: a.through, Rows: a.rows}
 	if ended && p.Checkpoint >= a.Fenced {
-		sweep.Through, sweep.Done = nil, true
+		sweep.Through, sweep.Done, sweep.Unlisted = nil, true, a.unlisted && a.Loss != 0 && a.Was == ""
 		if p.LostRanges != nil && a.Loss == p.LostRanges.Until && a.Prefix == "" && !a.unlisted && len(p.Letters) == 0 {
 			s.next.Outlived = except(p.Outlived, []string{a.table.Name})
 		}
@@ -313,7 +313,13 @@ func (r *runner) reloadSlice(ctx context.Context, w Writer, p Progress, a *activ
 	progress := fmt.Sprintf("reloading %s, %d rows so far", a.table.Name, a.rows)
 	if r.reporter.noteReload(progress); sweep.Done {
 		delete(r.active, a.table)
-		r.cfg.Log.Info("the table has been reloaded", "table", a.table.Name, "rows", a.rows)
+		if r.cfg.Log.Info("the table has been reloaded", "table", a.table.Name, "rows", a.rows); sweep.Unlisted {
+			err := fmt.Errorf("the reload of %s cannot be finished: the destination cannot list its keys, and may keep rows that the store has lost; %s", a.table.Name, reloadRemedy)
+			if r.reporter.noteError(err); r.cfg.Until != nil {
+				return p, Fatal(err)
+			}
+			r.cfg.Log.Error("the sink goes on", "error", err)
+		}
 	} else if time.Since(a.logged) >= loadReportInterval {
 		r.cfg.Log.Info(progress)
 		a.logged = time.Now()
@@ -516,8 +522,10 @@ func (s *slice) write(ctx context.Context, changes []client.Change) error {
 }
 
 // list reads the keys that a destination has, once on each connection, if a loss of ranges may have left some that the store lacks.
+// Anybody may have written to an index, so that is also read to be mended whole.
 func (a *activeReload) list(ctx context.Context, w Writer, j *job, p Progress) (err error) {
-	if _, reconciles := w.(Reconciler); reconciles || a.Loss == 0 || a.hasListed {
+	mendsIndex := j.needs.KeyOrder && a.Was == "" && a.Prefix == ""
+	if _, reconciles := w.(Reconciler); reconciles || a.Loss == 0 && !mendsIndex || a.hasListed {
 		return nil
 	}
 	visit := func(key []byte) {
@@ -532,9 +540,7 @@ func (a *activeReload) list(ctx context.Context, w Writer, j *job, p Progress) (
 	case EarlyWriter:
 		whole, err = true, w.Held(ctx, j.cfg.Keys.Partition, 0, p.Checkpoint, false, func(c client.Change) error { visit(c.Key); return nil })
 	}
-	if a.hasListed, a.unlisted = true, !whole || len(a.listed) == maxListedKeys; a.unlisted && err == nil {
-		j.cfg.Log.Warn("the destination cannot list all its keys, so the reload may leave rows there that the store has lost", "table", a.table.Name)
-	}
+	a.hasListed, a.unlisted = true, !whole || len(a.listed) == maxListedKeys
 	slices.SortFunc(a.listed, bytes.Compare)
 	return err
 }

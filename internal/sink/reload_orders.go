@@ -44,6 +44,8 @@ type Sweep struct {
 	Sealed  bool   `json:"sealed,omitempty"`
 	Rows    uint64 `json:"rows,omitempty"`
 	Done    bool   `json:"done,omitempty"`
+	// Unlisted says that it was to remove the rows that the store has lost, and could not find them all. The order then never counts as done.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // Reloading reports whether this partition has yet to finish a table's reload.

@@ -174,7 +174,7 @@ func (w *reloadWatch) look(ctx context.Context) {
 		if o.Ordered == last.Order && o.At == 0 && last.Alters() && w.needs.EveryVersion && w.reporter.holdName(ctx) == nil {
 			_ = SecureReloads(ctx, auditor{w.source, w.reporter, w.stored}, w.cfg, p.Schema) // Every close insists on it.
 		}
-		unfinished := p.Reloading(o.Table) || last.Retires && !w.hasLeft(*p, o.Table)
+		unfinished := p.Reloading(o.Table) || p.Sweeps[o.Table].Unlisted && p.Sweeps[o.Table].Order == o.Ordered || last.Retires && !w.hasLeft(*p, o.Table)
 		if !slices.Contains(o.FinishedBy, index) && !unfinished && o.Ordered <= max(last.Order, p.OrdersFrom) {
 			done = append(done, client.SinkReload{Ordered: o.Ordered, FinishedBy: []uint32{index}})
 		}

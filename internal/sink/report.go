@@ -50,9 +50,13 @@ func newReporter(feed Feed, cfg Config, needs Needs, process string) *reporter {
 	if needs.FollowerSuffix != "" {
 		intervals[cfg.Name+needs.FollowerSuffix] = cfg.Interval + needs.FollowerLag
 	}
+	var endpoint uint32
+	if needs.Endpoint != "" {
+		endpoint = max(1, crc32.ChecksumIEEE([]byte(needs.Endpoint)))
+	}
 	return &reporter{feed: feed, cfg: cfg, changed: make(chan struct{}, 1), rate: rate{since: time.Now()}, report: client.SinkReport{
 		Name: cfg.Consumer(), Kind: cfg.Kind, Host: fmt.Sprintf("%.64s", host), Process: process, State: client.SinkStarting, Intervals: intervals,
-		ReportInterval: cfg.reportInterval,
+		ReportInterval: cfg.reportInterval, Endpoint: endpoint,
 	}}
 }
 

@@ -94,7 +94,7 @@ func (s *split) holdName() string { return s.cfg.Name + ".split" }
 func (s *split) prepare(ctx context.Context, open Opener) error {
 	began := time.Now()
 	for i := range s.from {
-		for cfg := s.configOf(i, s.from); hasCode(askIfAlive(ctx, s.client, cfg, 0), client.SinkAlive); wait(ctx, standbyPause, nil) {
+		for cfg := s.configOf(i, s.from); hasCode(askIfAlive(ctx, s.client, cfg, client.SinkReport{}), client.SinkAlive); wait(ctx, standbyPause, nil) {
 			if time.Since(began) > stopPatience {
 				return fmt.Errorf("%s is running; nothing has been changed: stop every process of the sink first", cfg.Consumer())
 			}

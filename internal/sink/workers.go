@@ -219,7 +219,7 @@ func (p *process) turn(ctx context.Context, cfg Config) error {
 // awaitVacancy also reports whether it has found a copy alive.
 func awaitVacancy(ctx context.Context, feed Feed, cfg Config, looks int) (wasAlive bool, _ error) {
 	for vacant, alive := 0, 0; ; {
-		switch err := askIfAlive(ctx, feed, cfg, 0); {
+		switch err := askIfAlive(ctx, feed, cfg, client.SinkReport{}); {
 		case hasCode(err, client.SinkAlive):
 			if !wasAlive {
 				cfg.Log.Info("another copy is alive")
@@ -240,10 +240,10 @@ func awaitVacancy(ctx context.Context, feed Feed, cfg Config, looks int) (wasAli
 	}
 }
 
-// askIfAlive is refused with client.SinkAlive if some copy of the partition has lately reported or, given a place, a copy of any partition from another.
-func askIfAlive(ctx context.Context, feed Feed, cfg Config, place uint32) error {
+// askIfAlive is refused with client.SinkAlive if some copy of the partition has lately reported or, if own has a place, a copy of any partition from another.
+func askIfAlive(ctx context.Context, feed Feed, cfg Config, own client.SinkReport) error {
 	question := questionOf(cfg.Consumer(), Progress{})
-	question.StandsBy, question.Place = true, place
+	question.StandsBy, question.Place, question.Endpoint = true, own.Place, own.Endpoint
 	return feed.ReportSink(ctx, question)
 }
 
@@ -266,7 +266,7 @@ func (w *worker) checkPlace(ctx context.Context, r *reporter, claimed bool) erro
 			return err
 		}
 	}
-	ask := func() error { return askIfAlive(ctx, r.feed, r.cfg, r.current().Place) }
+	ask := func() error { return askIfAlive(ctx, r.feed, r.cfg, r.current()) }
 	err := ask()
 	for began := time.Now(); hasCode(err, client.SinkAlive); err = ask() {
 		if time.Since(began) > placePatience {

@@ -130,6 +130,9 @@ type SinkReport struct {
 	Owned *uint64 `protobuf:"varint,151,opt,name=owned,proto3,oneof" json:"owned,omitempty"`
 	// A hash of where the destination is, which a copy of it does not share, or 0.
 	Place uint32 `protobuf:"fixed32,140,opt,name=place,proto3" json:"place,omitempty"`
+	// A hash of where else the process sends, such as a webhook's URL, or 0. It counts as a part of the place, but only
+	// for stands_by, and from cluster version 5 on.
+	Endpoint uint32 `protobuf:"fixed32,211,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// Asks only whether a process of the sink is alive. If so, it is refused with the code "sink_alive".
 	// With place, from cluster version 4 on, it asks instead whether a process of any partition is alive at another place.
 	StandsBy bool `protobuf:"varint,200,opt,name=stands_by,json=standsBy,proto3" json:"stands_by,omitempty"`
@@ -315,6 +318,13 @@ func (x *SinkReport) GetOwned() uint64 {
 func (x *SinkReport) GetPlace() uint32 {
 	if x != nil {
 		return x.Place
+	}
+	return 0
+}
+
+func (x *SinkReport) GetEndpoint() uint32 {
+	if x != nil {
+		return x.Endpoint
 	}
 	return 0
 }
@@ -2620,7 +2630,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xf4\b\n" +
+	"sink.proto\x12\frangefeed.v1\"\x91\t\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2643,7 +2653,8 @@ const file_sink_proto_rawDesc = "" +
 	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01\x12\x1c\n" +
 	"\x06length\x18\x96\x01 \x01(\x04H\x04R\x06length\x88\x01\x01\x12\x1a\n" +
 	"\x05owned\x18\x97\x01 \x01(\x04H\x05R\x05owned\x88\x01\x01\x12\x15\n" +
-	"\x05place\x18\x8c\x01 \x01(\aR\x05place\x12\x1c\n" +
+	"\x05place\x18\x8c\x01 \x01(\aR\x05place\x12\x1b\n" +
+	"\bendpoint\x18\xd3\x01 \x01(\aR\bendpoint\x12\x1c\n" +
 	"\tstands_by\x18\xc8\x01 \x01(\bR\bstandsBy\x12-\n" +
 	"\x12report_interval_ms\x18\xc9\x01 \x01(\rR\x10reportIntervalMs\x12-\n" +
 	"\x12changes_per_second\x18\xca\x01 \x01(\x04R\x10changesPerSecond\x126\n" +

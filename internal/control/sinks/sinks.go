@@ -143,7 +143,8 @@ func checkVacant(r *pb.SinksRecord, question *pb.SinkReport, now timestamp.TS) e
 		meant, grace := e.Report.Name == question.Name, reportGrace
 		if question.Place != 0 {
 			grace = placeGrace
-			meant = familyOf(e.Report.Name) == familyOf(question.Name) && e.Report.Place != 0 && e.Report.Place != question.Place
+			meant = familyOf(e.Report.Name) == familyOf(question.Name) && e.Report.Place != 0 &&
+				(e.Report.Place != question.Place || e.Report.Endpoint != 0 && question.Endpoint != 0 && e.Report.Endpoint != question.Endpoint)
 		}
 		interval := cmp.Or(time.Duration(e.Report.ReportIntervalMs)*time.Millisecond, pb.SinkReportInterval)
 		if meant && e.Report.Alive() && now.Sub(timestamp.TS(e.Heard)) < interval+grace {

@@ -42,7 +42,8 @@ type Config struct {
 	// KeepOldTopics goes on with topics that an earlier release began in a form that some readers get wrong. See formOf.
 	KeepOldTopics bool
 	// Registry, with Debezium and without Schemas, has the envelopes written in Avro, under schemas that it keeps.
-	Registry *sr.Client
+	Registry    *sr.Client
+	RegistryURL string // Without a password.
 	// OwnPace lets the sink commit more often than its interval, if its topics have few partitions.
 	OwnPace bool
 	// TransactionTimeout is how long the largest transaction may take to send,
@@ -91,7 +92,7 @@ func (d *Destination) Needs() sink.Needs {
 	}
 	schema := sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Topic })
 	return sink.Needs{
-		Tables: d.tables, Schema: schema, Before: d.cfg.Debezium, Appends: true, Settings: settings,
+		Tables: d.tables, Schema: schema, Before: d.cfg.Debezium, Appends: true, Settings: settings, Endpoint: d.cfg.RegistryURL,
 		CommitTimeout: d.cfg.TransactionTimeout, CommitTimeoutSetting: "--transaction-timeout",
 	}
 }

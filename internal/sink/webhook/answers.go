@@ -45,6 +45,7 @@ func (e *endpoint) judge(ctx context.Context, resp *http.Response) error {
 	}
 	switch {
 	case code/100 == 2:
+		e.reached.Store(true)
 		return nil
 	case code == http.StatusRequestEntityTooLarge:
 		return errTooLarge

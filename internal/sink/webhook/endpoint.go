@@ -42,8 +42,10 @@ type endpoint struct {
 	signer *webhooks.Webhook
 	token  string
 	client http.Client
-	// taken is the last event that it has taken from this process. If there is one, its address and the secret are right.
+	// taken is the last event that it has taken from this partition.
 	taken atomic.Pointer[mark]
+	// reached says that it has taken a request from this process, so its address and the secret are right.
+	reached *atomic.Bool
 	// tooLarge is the size of the smallest body that it has refused.
 	tooLarge atomic.Int64
 	// refusedAt is when tooLarge last fell.
@@ -61,7 +63,7 @@ func newEndpoint(address string) (*endpoint, error) {
 	if err != nil || to.Scheme != "http" && to.Scheme != "https" || to.Host == "" {
 		return nil, errors.New("the endpoint must be a URL that begins with https:// or http://") // The URL may hold a token.
 	}
-	e := &endpoint{url: to, client: http.Client{Transport: redial.Transport()}}
+	e := &endpoint{url: to, reached: new(atomic.Bool), client: http.Client{Transport: redial.Transport()}}
 	// After most redirects a client sends GET with no body, and the success of that would lose the batch.
 	e.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	e.tooLarge.Store(math.MaxInt64)
@@ -88,7 +90,7 @@ func (e *endpoint) forgetOldLimit() {
 	}
 }
 
-func (e *endpoint) hasTakenAny() bool { return e.taken.Load() != nil }
+func (e *endpoint) hasTakenAny() bool { return e.reached.Load() }
 
 func (e *endpoint) has(m mark) bool {
 	taken := e.taken.Load()

@@ -2,9 +2,12 @@ package webhook
 
 import (
 	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -16,6 +19,9 @@ func TestAnOutboxIsPrivateInADirectoryThatIsNot(t *testing.T) {
 	w, err := r.connect(d)
 	r.must(err)
 	r.must(r.commit(w, 1, 1, 1))
+	r.must(os.Chmod(filepath.Join(r.outbox, secretFile), 0o644)) // As an earlier release left it.
+	_, _, err = d.Open(t.Context(), sink.Session{Name: "hooks", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }})
+	r.must(err)
 	var hasSecret bool
 	r.must(filepath.Walk(r.outbox, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && path != r.outbox && info.Mode()&0o007 != 0 {

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -10,7 +11,9 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -31,6 +34,8 @@ type Config struct {
 	// Transport, if not nil, carries the requests, as with the user's certificates. Token, if not empty, goes with each as a bearer's.
 	Transport http.RoundTripper
 	Token     string
+	// Reached, if not nil, is shared by the Destinations of one process. It is set once the endpoint has taken a request from any of them.
+	Reached *atomic.Bool
 }
 
 // A Destination is an endpoint with its outbox.
@@ -60,6 +65,7 @@ func New(cfg Config) (*Destination, error) {
 	if e.token = strings.TrimSpace(cfg.Token); cfg.Transport != nil {
 		e.client.Transport = cfg.Transport
 	}
+	e.reached = cmp.Or(cfg.Reached, e.reached)
 	store, place, err := objects.OpenPrivate(cfg.Outbox, cfg.S3Endpoint)
 	return &Destination{cfg: cfg, endpoint: e, objects: store, place: place, before: isTrue(cfg.Before)}, err
 }
@@ -67,7 +73,9 @@ func New(cfg Config) (*Destination, error) {
 // Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
 	schema := sink.SchemaOf(d.cfg.Tables, func(t *tables.Table) string { return t.Name })
-	return sink.Needs{Tables: d.cfg.Tables, Schema: schema, Before: d.before, Appends: true, Numbered: true}
+	to := *d.endpoint.url
+	to.User = nil
+	return sink.Needs{Tables: d.cfg.Tables, Schema: schema, Before: d.before, Appends: true, Numbered: true, Endpoint: to.String()}
 }
 
 // Open implements sink.Destination.
@@ -76,6 +84,9 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if !s.Returning && !strings.HasPrefix(d.cfg.Outbox, "s3://") {
 		if err := os.MkdirAll(d.cfg.Outbox, 0o700); err != nil {
 			return nil, sink.Progress{}, sink.Fatal(fmt.Errorf("make the outbox: %w", err))
+		}
+		if err := hideSecret(filepath.Join(d.cfg.Outbox, secretFile)); err != nil {
+			return nil, sink.Progress{}, sink.Fatal(fmt.Errorf("every user may read the outbox's secret, so run `chmod o-rwx` on it: %w", err))
 		}
 	}
 	var err error
@@ -115,15 +126,27 @@ func (d *Destination) resumeBefore(last commit) (*bool, error) {
 	return last.Before, nil
 }
 
+// secretFile is in the outbox.
+const secretFile = "secret"
+
+// hideSecret corrects the mode that an earlier release gave it.
+func hideSecret(path string) error {
+	info, err := os.Stat(path)
+	if err != nil || info.Mode()&0o007 == 0 {
+		return nil // Whoever needs it finds out why it cannot be read.
+	}
+	slog.Warn("the outbox's secret could be read by every user, and no longer can; if others use this machine, give the sink and the endpoint a new one", "file", path)
+	return os.Chmod(path, info.Mode()&^0o007)
+}
+
 // useKeptSecret makes the outbox's secret, unless it has one.
 func (d *Destination) useKeptSecret(ctx context.Context) error {
-	const path = "secret"
 	key := make([]byte, 32)
 	_, _ = rand.Read(key) // It never fails.
-	if err := d.objects.Write(ctx, path, []byte(secretPrefix+base64.StdEncoding.EncodeToString(key)+"\n")); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := d.objects.Write(ctx, secretFile, []byte(secretPrefix+base64.StdEncoding.EncodeToString(key)+"\n")); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	secret, err := d.objects.Read(ctx, path)
+	secret, err := d.objects.Read(ctx, secretFile)
 	if err != nil {
 		return err
 	}
