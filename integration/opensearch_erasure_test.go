@@ -26,6 +26,7 @@ func TestTheManualsStepsEraseARowFromOpenSearchsSegments(t *testing.T) {
 		rows[fmt.Sprint("driver/", i)] = `{"name":"other"}`
 	}
 	sync(rows)
+	must(t, o.call("POST", "/drivers-storage/_forcemerge?max_num_segments=1", nil, nil)) // Small segments would merge by themselves.
 	sync(map[string]string{"driver/erased": ""})
 	listed := func() bool {
 		var answer json.RawMessage
