@@ -51,16 +51,17 @@ The hot key's lone writer must again commit within its two seconds, and that tes
 
 ## The race detector
 
-Go 1.26 gives all timers of a bubble of `synctest` one state in the detector, and threads that fire channels' timers at once corrupt it.
+Go 1.26 gives all timers of a bubble of `synctest` one state in the detector, and goroutines that fire due timers at once corrupt it.
 
 | Option | Verdict |
 |---|---|
 | One thread for such packages | It loses interleavings. Two packages had that |
 | Run a test again if the detector crashes | It is a second try |
 | Give every timer its processor's state | Not tried. `time.AfterFunc` needs the order that the bubble's state carries, so we expected false reports |
-| **Give only channels' timers their processor's state, by an overlay of two lines** | Chosen |
+| Give only channels' timers their processor's state | Our first try. It passed our own example, but 4 of 69 runs of the log's tests still crashed. `time.AfterFunc(0)` fires on its caller too |
+| **Give the processor's state to every timer that the bubble's root does not fire, by an overlay of two lines** | Chosen |
 
-With 32 goroutines that each wait 2,000 times for `time.After(0)`, the detector crashed in 20 runs of 20, and in none of 20 with the overlay. Go's own tests of `synctest` passed 20 times with it. All packages have all their threads again.
+With 32 goroutines that each wait 2,000 times for `time.After(0)`, the detector crashed in 20 runs of 20, and in none of 20 with the overlay. Go's own tests of `synctest` pass with it. All packages have all their threads again.
 
 ## Seeds
 

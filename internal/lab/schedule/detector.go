@@ -11,12 +11,12 @@ import (
 	"strings"
 )
 
-// Go 1.26 gives all timers of a bubble of synctest one state in the race detector. Any thread may fire a channel's
-// timer, and two that do so at once corrupt that state, which crashes the test (golang.org/issue/78156).
-// With this change, such a timer uses its own processor's state, as it does outside a bubble.
+// Go 1.26 gives all timers of a bubble of synctest one state in the race detector. Any goroutine may fire a timer that is
+// due, and two that do so at once corrupt that state, which crashes the test (golang.org/issue/78156).
+// With this change only the bubble's root uses it, which fires timers with no curg. The others use their processor's, as outside a bubble.
 var mendTimers = strings.NewReplacer(
-	"if bubble == nil {\n\t\t\ttsLocal = ", "if bubble == nil || t.isChan {\n\t\t\ttsLocal = ",
-	"if bubble == nil {\n\t\t\tgp.racectx = ", "if bubble == nil || t.isChan {\n\t\t\tgp.racectx = ",
+	"if bubble == nil {\n\t\t\ttsLocal = ", "if bubble == nil || gp.m.curg != nil {\n\t\t\ttsLocal = ",
+	"if bubble == nil {\n\t\t\tgp.racectx = ", "if bubble == nil || gp.m.curg != nil {\n\t\t\tgp.racectx = ",
 )
 
 // mendDetector writes a mended copy of the runtime's timers into dir, and returns the flag that compiles with it.

@@ -20,6 +20,8 @@ func TestTheRaceDetectorSurvivesTimersThatFireTogether(t *testing.T) {
 					if at := <-time.After(0); !at.Equal(began) {
 						t.Errorf("a timer fired at %s", at)
 					}
+					all.Add(1)
+					time.AfterFunc(0, all.Done)
 				}
 			})
 		}
