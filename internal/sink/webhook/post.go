@@ -16,7 +16,7 @@ func (w *writer) Stored() (client.SinkCommit, uint64) {
 
 // Probe implements sink.Poster. It posts a batch whose numbers are reserved, and all before which have been taken.
 func (w *writer) Probe(ctx context.Context) (err error) {
-	if w.endpoint.hasTakenAny() {
+	if w.endpoint.taken.Load() != nil {
 		return nil
 	}
 	c, i := w.last, 0
