@@ -14,8 +14,8 @@ const (
 	// Fewer than minLives say nothing, and then pushes are few whatever their age.
 	period             = 250 * time.Millisecond
 	minLives, maxLives = 5, 1024
-	// Fewer than sureLives may all have waited for one hot key. In a large cluster, whose
-	// checkpoint has no time to spare, they can only double the age.
+	// Fewer than sureLives may all have waited for one hot key, so they can only double the age. In a
+	// large cluster, whose checkpoint has no time to spare, that goes for the leeway of clients too.
 	sureLives = 16
 	// The time of a slow call is forgotten callFade times as slowly as time passes.
 	callFade = 8
@@ -77,6 +77,10 @@ func (a *age) tick(now, elapsed time.Duration) {
 	}
 	// It falls by degrees, since a period in which few locks end may be a stall.
 	a.seen = min(max(time.Duration(ageFactor*float64(usual)), a.seen*3/4, minAge), maxAge)
-	a.Duration = min(max(a.seen, a.least), maxAge)
+	borneOut := a.seen
+	if len(a.lives) < sureLives {
+		borneOut = min(borneOut, 2*max(a.Duration, minAge))
+	}
+	a.Duration = min(max(borneOut, a.least), maxAge)
 	a.lives, a.periodEnd = a.lives[:0], now+period
 }

@@ -88,3 +88,17 @@ func TestAFewSlowCommitsRaiseALargeClustersAgeOnlyByDegrees(t *testing.T) {
 		t.Errorf("the age is %s after a few slow commits, %s once they last, and %s after many", few, lasting, many)
 	}
 }
+
+func TestAFewSlowCommitsDelayASmallClustersPushesOnlyByDegrees(t *testing.T) {
+	const life, full = 300 * time.Millisecond, 750 * time.Millisecond
+	var p Pusher
+	p.SetClusterSize(4)
+	for i, want := range []time.Duration{2 * minAge, 4 * minAge, 8 * minAge, full} {
+		for range minLives {
+			p.Ended(life)
+		}
+		if p.age.tick(time.Duration(i)*period, period); p.Age() != want || p.SeenAge() != full {
+			t.Errorf("after %d periods a lock is pushed at %s, want %s, and the age seen is %s", i+1, p.Age(), want, p.SeenAge())
+		}
+	}
+}
