@@ -86,6 +86,8 @@ var gatedFifth = map[string]string{
 	"HistoryRequest.Kind.KIND_PREVIOUS": "capture/serve/previous.go",
 	"Claim.quiet_since":                 "capture/serve/renew.go",
 	"Hold.renewed":                      "capture/serve/renew.go",
+	"RangeImage.stretches":              "store/loop.go",
+	"PeerDone.floor":                    "store/loop.go", // It answers an image with stretches.
 }
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.

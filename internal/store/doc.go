@@ -42,6 +42,8 @@
 //     is replaced like a dead one. See journal/slow-stores.md.
 //   - Splits keep their leader and their subscriptions. Merges are a two-phase commit between neighbours on the same stores.
 //     See journal/split-and-merge.md.
+//   - A follower that its leader's log no longer reaches is sent only the locks and the newer versions, if that is known to
+//     be enough. See journal/catching-up-by-versions.md.
 //   - Moves add learners, stream each a snapshot, and swap them for the old voters by joint consensus, so a range never
 //     depends on one rack (journal/bugs/a-move-made-one-rack-indispensable.md). Before that ends, control records how far
 //     the old voters' disks have come, so that none can forget the move

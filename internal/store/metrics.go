@@ -95,6 +95,7 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	counter("merges", "Merges applied.", func(s stats) uint64 { return s.Merges })
 	counter("merges_aborted", "Merges called off.", func(s stats) uint64 { return s.MergesAborted })
 	counter("snapshots_installed", "Snapshots received and installed.", func(s stats) uint64 { return s.SnapshotsInstalled })
+	counter("deltas_installed", "Those of them that had only the versions which the replica had missed.", func(s stats) uint64 { return s.DeltasInstalled })
 	counter("replicas_destroyed", "Replicas removed from this store.", func(s stats) uint64 { return s.Destroyed })
 	gauge("locks", "Locks in all replicas.", func(s stats) uint64 { return uint64(s.Locks.Keys) })
 	gauge("lock_bytes", "Their keys and values, and their primaries' keys.", func(s stats) uint64 { return uint64(s.Locks.Bytes) })

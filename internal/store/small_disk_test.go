@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -171,6 +172,8 @@ func TestAStoreReplacesARangeThatItHasNoRoomToCopy(t *testing.T) {
 	c.awaitReady()
 	c.stores[2].stop()
 	c.write(rows, rows+10, false)
+	c.collect() // Or it would be sent only those rows.
+	c.retry("the others hear of the collection", func() error { return haveHorizons(c.stores[:2]) })
 	for _, s := range c.stores[:2] { // They forget the entries that the third lacks.
 		running := s.current.Load()
 		get(running, func() bool { running.host.SaveAll(); return true })
@@ -180,7 +183,19 @@ func TestAStoreReplacesARangeThatItHasNoRoomToCopy(t *testing.T) {
 	c.stores[2].start(0)
 	c.awaitReady()
 	small := c.stores[2].current.Load()
-	if stats, _ := get(small, small.host.Stats); stats.SnapshotsInstalled == 0 {
-		t.Error("it has needed no snapshot")
+	if stats, _ := get(small, small.host.Stats); stats.SnapshotsInstalled == stats.DeltasInstalled {
+		t.Error("it has needed no whole snapshot")
 	}
+}
+
+func haveHorizons(stores []*gaugedStore) error {
+	for _, s := range stores {
+		if running := s.current.Load(); running != nil {
+			if known, _ := get(running, running.host.Horizons); known.Bottom() > 0 {
+				continue
+			}
+		}
+		return errors.New("a store has none")
+	}
+	return nil
 }

@@ -56,9 +56,13 @@ func (s *store) receiveSnapshot(ctx context.Context, first *pb.SnapshotChunk, st
 		return errNotRunning
 	}
 	var need engine.Need
+	var delta replica.Delta
 	var fitsInPlace bool
 	if err := onLoop(func() (err error) {
-		if err = s.host.CheckSnapshot(first.Header); err == nil {
+		if err = s.host.CheckSnapshot(first.Header); err != nil {
+			return err
+		}
+		if delta = s.host.DeltaOf(first.Header); delta.Whole() {
 			need, fitsInPlace, err = s.host.SnapshotNeed(first.Header)
 		}
 		return err
@@ -66,13 +70,17 @@ func (s *store) receiveSnapshot(ctx context.Context, first *pb.SnapshotChunk, st
 		return err
 	}
 	image, space := first.Header.Image, s.disk.Space()
-	stage, err := s.disk.ClaimStage(ctx, image.Bytes, need, replica.SnapshotBounds(first.Header)...)
+	size := image.Bytes
+	if !delta.Whole() {
+		size, need = delta.Bytes, replica.DeltaNeed(first.Header)
+	}
+	stage, err := s.disk.ClaimStage(ctx, size, need, replica.SnapshotBounds(first.Header, delta)...)
 	if err != nil {
 		return err
 	}
-	incoming := replica.NewIncoming(stage, first.Header)
+	incoming := replica.NewIncoming(stage, first.Header, delta)
 	defer incoming.Discard()
-	err = transport.ReceiveSnapshot(first, stream, s.arrivalPace, incoming)
+	err = transport.ReceiveSnapshot(first, stream, s.arrivalPace, delta.Floor, incoming)
 	if errors.Is(err, engine.ErrNoRoom) {
 		cure := "if that lasts, free some space or add stores"
 		if fitsInPlace && image.Bytes > max(space.For(need)/4, space.Reserve/pieceShare) {

@@ -143,11 +143,14 @@ func (x RangeCommand_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeCommand_Kind.Descriptor instead.
 func (RangeCommand_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12, 0}
+	return file_replica_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type PeerDone struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless it is 0, the receiver keeps its own versions, and is to be sent only the locks and the versions
+	// from this time on. So a snapshot whose image has stretches sends no key before its first answer.
+	Floor         uint64 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +183,13 @@ func (x *PeerDone) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PeerDone.ProtoReflect.Descriptor instead.
 func (*PeerDone) Descriptor() ([]byte, []int) {
 	return file_replica_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PeerDone) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 // PeerProcess is one run of a store.
@@ -550,9 +560,11 @@ type RangeImage struct {
 	// A split has made bytes a guess.
 	Unmeasured bool `protobuf:"varint,9,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
 	// How far its garbage has been collected. See mvcc.Debt. Zeros, as an older build leaves them, ask for a whole sweep.
-	Swept         uint64 `protobuf:"varint,10,opt,name=swept,proto3" json:"swept,omitempty"`
-	Kept          uint64 `protobuf:"varint,11,opt,name=kept,proto3" json:"kept,omitempty"`
-	Unswept       uint64 `protobuf:"varint,12,opt,name=unswept,proto3" json:"unswept,omitempty"`
+	Swept   uint64 `protobuf:"varint,10,opt,name=swept,proto3" json:"swept,omitempty"`
+	Kept    uint64 `protobuf:"varint,11,opt,name=kept,proto3" json:"kept,omitempty"`
+	Unswept uint64 `protobuf:"varint,12,opt,name=unswept,proto3" json:"unswept,omitempty"`
+	// What the latest entries have written, oldest first. None begins before the last merge.
+	Stretches     []*Stretch `protobuf:"bytes,13,rep,name=stretches,proto3" json:"stretches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +683,83 @@ func (x *RangeImage) GetUnswept() uint64 {
 	return 0
 }
 
+func (x *RangeImage) GetStretches() []*Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+// A Stretch is the entries after one, up to the next stretch or else to the index of its image.
+type Stretch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// They have written no version that is older, and unless it is 0 they have removed none.
+	Floor         uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Stretch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Stretch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Stretch) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Stretch) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // An EntryID names one entry of a range's log, in every log that has it.
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -682,7 +771,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +783,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +796,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -734,7 +823,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +835,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +848,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MergeIntent) GetRight() *Range {
@@ -797,7 +886,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +898,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +911,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaRecord) GetReplica() uint64 {
@@ -890,7 +979,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +991,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1004,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreRecord) GetHorizon() uint64 {
@@ -967,7 +1056,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1068,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1081,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreIdentity) GetFormat() uint32 {
@@ -1038,7 +1127,7 @@ type RangeCommand struct {
 
 func (x *RangeCommand) Reset() {
 	*x = RangeCommand{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1139,7 @@ func (x *RangeCommand) String() string {
 func (*RangeCommand) ProtoMessage() {}
 
 func (x *RangeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1152,7 @@ func (x *RangeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCommand.ProtoReflect.Descriptor instead.
 func (*RangeCommand) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeCommand) GetKind() RangeCommand_Kind {
@@ -1121,7 +1210,7 @@ type PushRequest_Push struct {
 
 func (x *PushRequest_Push) Reset() {
 	*x = PushRequest_Push{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1222,7 @@ func (x *PushRequest_Push) String() string {
 func (*PushRequest_Push) ProtoMessage() {}
 
 func (x *PushRequest_Push) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1325,7 @@ type PushResponse_Status struct {
 
 func (x *PushResponse_Status) Reset() {
 	*x = PushResponse_Status{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1337,7 @@ func (x *PushResponse_Status) String() string {
 func (*PushResponse_Status) ProtoMessage() {}
 
 func (x *PushResponse_Status) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,9 +1392,9 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\frangefeed.v1\x1a\x0ehorizons.proto\x1a\x0fplacement.proto\x1a\vrange.proto\"\n" +
-	"\n" +
-	"\bPeerDone\"~\n" +
+	"\rreplica.proto\x12\frangefeed.v1\x1a\x0ehorizons.proto\x1a\x0fplacement.proto\x1a\vrange.proto\" \n" +
+	"\bPeerDone\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"~\n" +
 	"\vPeerProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
@@ -1357,7 +1446,7 @@ const file_replica_proto_rawDesc = "" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x18\n" +
-	"\awilling\x18\x05 \x01(\bR\awillingJ\x04\b\x01\x10\x02\"\xf2\x02\n" +
+	"\awilling\x18\x05 \x01(\bR\awillingJ\x04\b\x01\x10\x02\"\xa7\x03\n" +
 	"\n" +
 	"RangeImage\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05range\x12\x14\n" +
@@ -1375,7 +1464,13 @@ const file_replica_proto_rawDesc = "" +
 	"\x05swept\x18\n" +
 	" \x01(\x04R\x05swept\x12\x12\n" +
 	"\x04kept\x18\v \x01(\x04R\x04kept\x12\x18\n" +
-	"\aunswept\x18\f \x01(\x04R\aunswept\"3\n" +
+	"\aunswept\x18\f \x01(\x04R\aunswept\x123\n" +
+	"\tstretches\x18\r \x03(\v2\x15.rangefeed.v1.StretchR\tstretches\"_\n" +
+	"\aStretch\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"R\n" +
@@ -1439,7 +1534,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replica_proto_goTypes = []any{
 	(SnapshotHeader_Need)(0),    // 0: rangefeed.v1.SnapshotHeader.Need
 	(RangeCommand_Kind)(0),      // 1: rangefeed.v1.RangeCommand.Kind
@@ -1450,46 +1545,48 @@ var file_replica_proto_goTypes = []any{
 	(*PushRequest)(nil),         // 6: rangefeed.v1.PushRequest
 	(*PushResponse)(nil),        // 7: rangefeed.v1.PushResponse
 	(*RangeImage)(nil),          // 8: rangefeed.v1.RangeImage
-	(*EntryID)(nil),             // 9: rangefeed.v1.EntryID
-	(*MergeIntent)(nil),         // 10: rangefeed.v1.MergeIntent
-	(*ReplicaRecord)(nil),       // 11: rangefeed.v1.ReplicaRecord
-	(*StoreRecord)(nil),         // 12: rangefeed.v1.StoreRecord
-	(*StoreIdentity)(nil),       // 13: rangefeed.v1.StoreIdentity
-	(*RangeCommand)(nil),        // 14: rangefeed.v1.RangeCommand
-	(*PushRequest_Push)(nil),    // 15: rangefeed.v1.PushRequest.Push
-	(*PushResponse_Status)(nil), // 16: rangefeed.v1.PushResponse.Status
-	(*Spared)(nil),              // 17: rangefeed.v1.Spared
-	(*Range)(nil),               // 18: rangefeed.v1.Range
-	(*Split)(nil),               // 19: rangefeed.v1.Split
+	(*Stretch)(nil),             // 9: rangefeed.v1.Stretch
+	(*EntryID)(nil),             // 10: rangefeed.v1.EntryID
+	(*MergeIntent)(nil),         // 11: rangefeed.v1.MergeIntent
+	(*ReplicaRecord)(nil),       // 12: rangefeed.v1.ReplicaRecord
+	(*StoreRecord)(nil),         // 13: rangefeed.v1.StoreRecord
+	(*StoreIdentity)(nil),       // 14: rangefeed.v1.StoreIdentity
+	(*RangeCommand)(nil),        // 15: rangefeed.v1.RangeCommand
+	(*PushRequest_Push)(nil),    // 16: rangefeed.v1.PushRequest.Push
+	(*PushResponse_Status)(nil), // 17: rangefeed.v1.PushResponse.Status
+	(*Spared)(nil),              // 18: rangefeed.v1.Spared
+	(*Range)(nil),               // 19: rangefeed.v1.Range
+	(*Split)(nil),               // 20: rangefeed.v1.Split
 }
 var file_replica_proto_depIdxs = []int32{
 	3,  // 0: rangefeed.v1.SnapshotHeader.sender:type_name -> rangefeed.v1.PeerProcess
 	8,  // 1: rangefeed.v1.SnapshotHeader.image:type_name -> rangefeed.v1.RangeImage
 	0,  // 2: rangefeed.v1.SnapshotHeader.need:type_name -> rangefeed.v1.SnapshotHeader.Need
-	17, // 3: rangefeed.v1.SnapshotHeader.spared:type_name -> rangefeed.v1.Spared
+	18, // 3: rangefeed.v1.SnapshotHeader.spared:type_name -> rangefeed.v1.Spared
 	4,  // 4: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
-	15, // 5: rangefeed.v1.PushRequest.pushes:type_name -> rangefeed.v1.PushRequest.Push
-	16, // 6: rangefeed.v1.PushResponse.statuses:type_name -> rangefeed.v1.PushResponse.Status
-	18, // 7: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
-	10, // 8: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
-	9,  // 9: rangefeed.v1.RangeImage.splits:type_name -> rangefeed.v1.EntryID
-	18, // 10: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
-	8,  // 11: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
-	3,  // 12: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
-	17, // 13: rangefeed.v1.StoreRecord.spared:type_name -> rangefeed.v1.Spared
-	1,  // 14: rangefeed.v1.RangeCommand.kind:type_name -> rangefeed.v1.RangeCommand.Kind
-	18, // 15: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
-	19, // 16: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
-	18, // 17: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
-	5,  // 18: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
-	6,  // 19: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
-	2,  // 20: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
-	7,  // 21: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
-	20, // [20:22] is the sub-list for method output_type
-	18, // [18:20] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 5: rangefeed.v1.PushRequest.pushes:type_name -> rangefeed.v1.PushRequest.Push
+	17, // 6: rangefeed.v1.PushResponse.statuses:type_name -> rangefeed.v1.PushResponse.Status
+	19, // 7: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
+	11, // 8: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
+	10, // 9: rangefeed.v1.RangeImage.splits:type_name -> rangefeed.v1.EntryID
+	9,  // 10: rangefeed.v1.RangeImage.stretches:type_name -> rangefeed.v1.Stretch
+	19, // 11: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
+	8,  // 12: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
+	3,  // 13: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
+	18, // 14: rangefeed.v1.StoreRecord.spared:type_name -> rangefeed.v1.Spared
+	1,  // 15: rangefeed.v1.RangeCommand.kind:type_name -> rangefeed.v1.RangeCommand.Kind
+	19, // 16: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
+	20, // 17: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
+	19, // 18: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
+	5,  // 19: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
+	6,  // 20: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
+	2,  // 21: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
+	7,  // 22: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
+	21, // [21:23] is the sub-list for method output_type
+	19, // [19:21] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1501,14 +1598,14 @@ func file_replica_proto_init() {
 	file_placement_proto_init()
 	file_range_proto_init()
 	file_replica_proto_msgTypes[2].OneofWrappers = []any{}
-	file_replica_proto_msgTypes[10].OneofWrappers = []any{}
+	file_replica_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,7 @@ func TestAnAdditionKeepsTheKeysAroundItAndOutlastsAPowerCut(t *testing.T) {
 			e.Set([]byte("vc0001-old"), []byte("old"))
 			e.Commit()
 			earlier := e.View()
-			stage := e.NewAddition(Bounds{Lower: []byte("vb"), Upper: []byte("vd")})
+			stage := e.NewStage(Bounds{Lower: []byte("vb"), Upper: []byte("vd"), Adds: true})
 			for i := range rows {
 				check(t, stage.Set(fmt.Appendf(nil, "vc%04d", i), bytes.Repeat([]byte{byte(i)}, 1<<16)))
 			}

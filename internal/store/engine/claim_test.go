@@ -15,7 +15,7 @@ func TestAStageFailsBeforeItFillsTheDisk(t *testing.T) {
 	t.Parallel()
 	disk := newSmallDisk(vfs.NewMem(), 20<<20)
 	e := open(t, disk)
-	for _, stage := range []Stage{e.NewStage(Prefixed(LockPrefix)), e.NewAddition(Prefixed(LockPrefix))} {
+	for _, stage := range []Stage{e.NewStage(Prefixed(LockPrefix)), e.NewStage(Bounds{Lower: []byte{LockPrefix}, Upper: []byte{LockPrefix + 1}, Adds: true})} {
 		var err error
 		for i, value := uint32(0), make([]byte, 10_000); err == nil; i++ {
 			_, _ = rand.Read(value) // It never fails.

@@ -44,6 +44,8 @@ type Bounds struct {
 	MaxSteps int
 	// With SurviveDamage, it fails with ErrDamagedTable if the engine is already marked as damaged. A Value counts only if Error is then nil.
 	SurviveDamage bool
+	// With Adds, a stage keeps the keys that are there already.
+	Adds bool
 }
 
 // Contains reports whether key lies between Lower and Upper.
@@ -96,7 +98,7 @@ type Stage interface {
 	Discard()
 }
 
-// An Engine has one writer. Only NewStage and NewAddition may be called from other goroutines.
+// An Engine has one writer. Only NewStage may be called from other goroutines.
 // It copies what it is given. A failed write is fatal and does not return.
 type Engine interface {
 	Reader
@@ -118,10 +120,8 @@ type Engine interface {
 	// The function may be called on any goroutine.
 	Sync() (wait func())
 
-	// NewStage prepares to replace all keys within bounds, which must ascend.
+	// NewStage prepares to replace all keys within bounds, or to add to them. The bounds must ascend.
 	NewStage(bounds ...Bounds) Stage
-	// NewAddition prepares to add keys within bounds, and to keep the others there.
-	NewAddition(Bounds) Stage
 	// Install commits a finished stage and some pairs outside it, as one group.
 	Install(Stage, []Pair)
 }

@@ -82,9 +82,6 @@ func (m *Memory) Sync() func() {
 // NewStage implements Engine.
 func (m *Memory) NewStage(bounds ...Bounds) Stage { return &buffer{bounds: bounds} }
 
-// NewAddition implements Engine.
-func (m *Memory) NewAddition(b Bounds) Stage { return &buffer{bounds: []Bounds{b}, adds: true} }
-
 // Install implements Engine.
 func (m *Memory) Install(s Stage, others []Pair) {
 	m.Commit()

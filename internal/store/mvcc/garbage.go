@@ -109,7 +109,7 @@ func FindOldMarkers(r engine.Reader, sp span.Span, horizon timestamp.TS, limit i
 		switch {
 		case len(s.Garbage) >= limit:
 			s.Resume = bytes.Clone(v.Key)
-		case max(v.TS, v.Start) <= horizon:
+		case v.Time() <= horizon:
 			s.Garbage, s.Bytes = append(s.Garbage, v.appendKey(nil)), s.Bytes+uint64(size)
 		}
 		return s.Resume == nil

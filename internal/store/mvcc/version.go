@@ -52,6 +52,23 @@ type Version struct {
 	Value []byte
 }
 
+// Time returns the timestamp by which a version is collected.
+func (v Version) Time() timestamp.TS {
+	if v.Kind.IsChange() {
+		return v.TS
+	}
+	return max(v.TS, v.Start)
+}
+
+// Older reports whether an engine's key is that of a version whose time is below ts.
+func Older(key []byte, ts timestamp.TS) bool {
+	if key[0] != engine.VersionPrefix && key[0] != engine.MarkerPrefix {
+		return false
+	}
+	v, err := decodeKey(key)
+	return err == nil && v.Time() < ts
+}
+
 // ErrMalformed is returned for a stored pair that is not a version.
 var ErrMalformed = errors.New("malformed version in the storage engine")
 

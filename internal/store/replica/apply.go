@@ -52,6 +52,7 @@ type applier struct {
 
 // apply carries out one committed entry, and adds the outcome of its proposal to the results.
 func (ap *applier) apply(r *replica, e *raftpb.Entry) {
+	r.beginStretch()
 	if r.applied = e.GetIndex(); !r.gone {
 		ap.replicas.unappliedBytes -= len(e.Data) + logstore.EntryOverheadBytes
 	}
@@ -98,6 +99,7 @@ func (ap *applier) applyEffects(r *replica, e *txn.Effects) bool {
 		r.tail = recent.Unknown(r.table.LastWrite)
 	}
 	written := int(r.table.Bytes - before)
+	r.wrote(ap.txns.Floor, written)
 	ap.storage.countLocks(r.table, 1)
 	if holder != nil {
 		ap.quota.Took(holder, e)

@@ -143,7 +143,8 @@ func FuzzASnapshotsHeaderIsRefusedOrTakenOrTripsAnAssertion(f *testing.F) {
 		c := busyRig(t)
 		defer mayAssert(t)
 		if n := c.nodes[3]; n.host.CheckSnapshot(&header) == nil {
-			_ = n.host.InstallSnapshot(NewIncoming(n.disk.NewStage(SnapshotBounds(&header)...), &header))
+			delta := n.host.DeltaOf(&header)
+			_ = n.host.InstallSnapshot(NewIncoming(n.disk.NewStage(SnapshotBounds(&header, delta)...), &header, delta))
 		}
 		c.runDeceived()
 	})

@@ -69,7 +69,9 @@ type Ingestion struct {
 
 // NewIngestion prepares to take rows within sp.
 func NewIngestion(e engine.Engine, sp span.Span) *Ingestion {
-	return &Ingestion{Stage: e.NewAddition(mvcc.Bounds(engine.VersionPrefix, sp)), span: sp}
+	b := mvcc.Bounds(engine.VersionPrefix, sp)
+	b.Adds = true
+	return &Ingestion{Stage: e.NewStage(b), span: sp}
 }
 
 // Add takes the next row. Their keys must ascend, and they must have one timestamp.

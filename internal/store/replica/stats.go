@@ -32,6 +32,7 @@ type Counts struct {
 	Proposals, Changes, Syncs, Frames      uint64
 	Splits, Merges, MergesAborted          uint64
 	SnapshotsInstalled, Destroyed          uint64
+	DeltasInstalled                        uint64 // They count as snapshots too.
 	Pushes, PushesAnswered, CommitsExpired uint64
 	PushCalls, ReadsAhead, Lookups         uint64
 	RefusedQueued, RefusedLocks            uint64

@@ -146,7 +146,7 @@ func (st *storage) newRecord(rangeID uint64, record *pb.ReplicaRecord) engine.Pa
 
 func (st *storage) record(r *replica) engine.Pair {
 	return st.newRecord(r.rangeID, &pb.ReplicaRecord{
-		Replica: r.id, Term: r.term, Vote: r.vote, Image: r.image(), LogFrom: r.logFrom, CaughtUpIn: r.rejoin.CaughtUpIn,
+		Replica: r.id, Term: r.term, Vote: r.vote, Image: st.imageOf(r), LogFrom: r.logFrom, CaughtUpIn: r.rejoin.CaughtUpIn,
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -22,8 +23,10 @@ const (
 )
 
 // SendSnapshot streams the pairs that read visits, and waits until they are
-// installed. It calls read exactly once. pace limits the bytes sent.
-func (t *Transport) SendSnapshot(ctx context.Context, header *pb.SnapshotHeader, pace *rate.Limiter, read func(visit func(key, value []byte) error) error) error {
+// installed. It calls read exactly once, with the floor that the receiver has asked for. pace limits the bytes sent.
+func (t *Transport) SendSnapshot(
+	ctx context.Context, header *pb.SnapshotHeader, pace *rate.Limiter, read func(floor timestamp.TS, visit func(key, value []byte) error) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(chunkTimeout, cancel)
@@ -34,8 +37,13 @@ func (t *Transport) SendSnapshot(ctx context.Context, header *pb.SnapshotHeader,
 	if err == nil {
 		stream, err = peer.Snapshot(ctx)
 	}
+	var floor timestamp.TS
+	if err == nil && len(header.Image.GetStretches()) > 0 {
+		floor, err = askForFloor(stream, header)
+		header = nil
+	}
 	if err != nil {
-		return cmp.Or(read(func(_, _ []byte) error { return err }), err)
+		return cmp.Or(read(timestamp.Max, func(_, _ []byte) error { return err }), err)
 	}
 	ended := make(chan error, 1)
 	go func() {
@@ -54,7 +62,7 @@ func (t *Transport) SendSnapshot(ctx context.Context, header *pb.SnapshotHeader,
 		return stream.Send(chunk)
 	}
 	var unsent []byte
-	err = read(func(key, value []byte) error {
+	err = read(floor, func(key, value []byte) error {
 		for unsent = wire.AppendBytes(wire.AppendBytes(unsent, key), value); len(unsent) >= chunkBytes; unsent = unsent[chunkBytes:] {
 			if err := send(unsent[:chunkBytes], false); err != nil {
 				return err
@@ -75,8 +83,16 @@ func (t *Transport) SendSnapshot(ctx context.Context, header *pb.SnapshotHeader,
 	return err
 }
 
-// ReceiveSnapshot fills and finishes stage, from the first chunk and the rest of its stream.
-func ReceiveSnapshot(chunk *pb.SnapshotChunk, stream pb.Peer_SnapshotServer, pace *rate.Limiter, stage engine.Stage) (err error) {
+func askForFloor(stream pb.Peer_SnapshotClient, header *pb.SnapshotHeader) (timestamp.TS, error) {
+	if err := stream.Send(&pb.SnapshotChunk{Header: header}); err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	answer, err := stream.Recv()
+	return timestamp.TS(answer.GetFloor()), err
+}
+
+// ReceiveSnapshot fills and finishes stage, from the first chunk and the rest of its stream. It asks for the versions from floor on.
+func ReceiveSnapshot(chunk *pb.SnapshotChunk, stream pb.Peer_SnapshotServer, pace *rate.Limiter, floor timestamp.TS, stage engine.Stage) (err error) {
 	var unread []byte // The beginning of a pair.
 	for ; err == nil; chunk, err = stream.Recv() {
 		if err := pace.WaitN(stream.Context(), min(len(chunk.Pairs), pace.Burst())); err != nil {
@@ -93,7 +109,7 @@ func ReceiveSnapshot(chunk *pb.SnapshotChunk, stream pb.Peer_SnapshotServer, pac
 		if len(unread) > maxFrameBytes || chunk.Last && len(unread) > 0 {
 			return wire.ErrMalformed
 		}
-		if err := stream.Send(&pb.PeerDone{}); err != nil {
+		if err := stream.Send(&pb.PeerDone{Floor: uint64(floor)}); err != nil {
 			return err
 		}
 		if chunk.Last {

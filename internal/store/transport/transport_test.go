@@ -224,7 +224,7 @@ func FuzzASnapshotIsRefusedOrWholeAndWithinItsRange(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte, last bool) {
 		e, bounds := engine.NewMemory(), engine.Bounds{Lower: []byte("b"), Upper: []byte("y")}
 		stage := e.NewStage(bounds)
-		if ReceiveSnapshot(&pb.SnapshotChunk{Pairs: first}, &chunks{rest: []*pb.SnapshotChunk{{Pairs: second, Last: last}}}, rate.NewLimiter(rate.Inf, 0), stage) != nil {
+		if ReceiveSnapshot(&pb.SnapshotChunk{Pairs: first}, &chunks{rest: []*pb.SnapshotChunk{{Pairs: second, Last: last}}}, rate.NewLimiter(rate.Inf, 0), 0, stage) != nil {
 			return
 		}
 		e.Install(stage, nil)

@@ -70,6 +70,7 @@ func (a *Applier) load(t *Table, e *Effects) {
 		}
 		if e.op == opUnload {
 			a.writer.Remove(a.Engine, v)
+			a.Floor = 0
 			continue
 		}
 		a.write(t, v)
