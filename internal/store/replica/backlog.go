@@ -35,12 +35,15 @@ func (rep *replication) stopSending(p *peers.Peer) {
 	rep.eachLedWith(p, func(r *replica, id uint64) { r.reportUnreachable(id) })
 }
 
-// resumeSending begins to catch up a peer that may have missed anything.
-func (rep *replication) resumeSending(p *peers.Peer) {
+// resumeSending begins to catch up a peer that may have missed anything. Unless frames were lost, it has all that it was sent.
+func (rep *replication) resumeSending(p *peers.Peer, lost bool) {
 	b := &backlog{}
 	rep.backlogs[p.Store] = b
 	rep.eachLedWith(p, func(r *replica, id uint64) {
-		r.leader.follower(id).inBacklog, b.ranges = true, append(b.ranges, r)
+		f := r.leader.follower(id)
+		if f.inBacklog, b.ranges = true, append(b.ranges, r); lost {
+			f.forgetSent()
+		}
 		r.reportUnreachable(id)
 		rep.nameLeader(r, id)
 	})

@@ -50,7 +50,7 @@ func (in *inbox) receiveFrame(f *peers.Frame) {
 		in.elections.abandonLeadersOn(p)
 	}
 	if in.peers.Revive(p) || news.Regrant {
-		in.replication.resumeSending(p)
+		in.replication.resumeSending(p, news.Regrant)
 	}
 	for i := range f.Messages {
 		// A heartbeat trusts what we have acknowledged. Until its sender has checked
@@ -147,6 +147,9 @@ func (in *inbox) receiveRaft(r *replica, m *peers.Message) {
 			return
 		}
 	case raftpb.MsgAppResp:
+		if m.Reject {
+			in.replication.refused(r, m)
+		}
 		if m.Reject || !in.peers.MayLead(m.From) {
 			r.group.steady = false
 		} else if r.keepAck(m.From, m.Term, m.Index) {

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
 )
 
@@ -23,8 +22,6 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 	// maxLagEntries is how far behind a follower may be and count as caught up.
 	maxLagEntries = 256
-	// Entries of over bulkyBytes may take seconds to cross a link, and are not sent again meanwhile.
-	bulkyBytes = 1 << 20
 )
 
 // replication is the leaders' side of keeping followers up to date. Raft is never ticked,
@@ -53,8 +50,10 @@ type follower struct {
 	stuckSince time.Duration
 	// inBacklog says that it has been away, and awaits its turn. See backlog.go.
 	inBacklog bool
-	// bulkyRound is the first round of probes to follow the last bulky entries that it was sent.
-	bulkyRound uint64
+	// sent is the last entry that it is not to be sent again, and assumed the last that an append has left out. See resend.go.
+	sent, assumed uint64
+	// probedIn is the first round of probes to follow the last time that Raft probed it.
+	probedIn uint64
 	// offerAt is when it is next offered a snapshot, if it has no room for entries. See follower_room.go.
 	offerAt time.Duration
 	// copying says that a snapshot is on its way to it.
@@ -93,10 +92,10 @@ func (rep *replication) sendAppend(r *replica, m *raftpb.Message) {
 		rep.nameLeader(r, m.GetTo())
 		return
 	}
-	if r.leader != nil && logstore.SizeOf(m.Entries) > bulkyBytes {
-		r.leader.follower(m.GetTo()).bulkyRound = rep.peers.NextRound()
-	}
 	if len(m.Entries) > 0 || r.leader == nil || r.leader.adminInFlight || !r.group.steady && r.progress(m.GetTo()).State != tracker.StateReplicate {
+		if r.leader != nil && m.GetTerm() == r.leader.term {
+			r.leader.follower(m.GetTo()).leaveOutSent(m)
+		}
 		rep.deliver(r, m)
 	}
 }
@@ -111,10 +110,11 @@ func (rep *replication) nameLeader(r *replica, id uint64) {
 func (rep *replication) probeFollower(r *replica, id uint64) {
 	f := r.leader.follower(id)
 	f.told, f.inBacklog = 0, false
-	if f.bulkyRound != 0 && !rep.peers.Of(id).HasEchoed(f.bulkyRound) {
-		rep.replicas.replicating.add(r) // A later tick probes it, if those entries have not done.
+	if !rep.peers.HasEchoed(id, f.probedIn) {
+		rep.replicas.replicating.add(r) // The last probe is still in its queue. A later tick sends another, if that has not done.
 		return
 	}
+	f.probedIn = rep.peers.NextRound()
 	r.reportUnreachable(id)
 	rep.replicas.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.id, Term: new(r.leader.term)})
 }

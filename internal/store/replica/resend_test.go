@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/peers"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+func TestABulkyEntryIsNotSentAgainWhileItIsOnItsWayAndIsOnceItIsLost(t *testing.T) {
+	t.Parallel()
+	const bulkyBytes = 1 << 20
+	c := newRig(t, 3)
+	slow, writer := c.link(1, 3), c.client()
+	slow.held = true
+	writer.call(writer.own(txn.Prewrite(&kvrpcpb.PrewriteRequest{
+		StartVersion: uint64(writer.start), PrimaryLock: []byte("k"), LockTtl: 60_000,
+		Mutations: []*kvrpcpb.Mutation{{Key: []byte("k"), Value: make([]byte, 2*bulkyBytes)}},
+	})))
+	c.run(10 * time.Second)
+	copies := 0
+	for _, frame := range slow.frames {
+		if len(frame) > bulkyBytes {
+			copies++
+		}
+	}
+	if copies != 1 {
+		t.Fatalf("%d copies of the entry are on the link", copies)
+	}
+	slow.frames, slow.held = nil, false
+	c.until("the follower has the entry", func() bool { return c.nodes[3].replica("k").log.Last() == c.nodes[1].replica("k").log.Last() })
+}
+
+// heldEntries counts the entries and the appends that wait on a link.
+func (c *rig) heldEntries(l *link) (entries, appends int) {
+	for _, encoded := range l.frames {
+		frame, err := peers.DecodeFrame(encoded)
+		c.must(err)
+		for _, m := range frame.Messages {
+			if m.Kind == peers.KindRaft && m.RaftType == raftpb.MsgApp {
+				entries, appends = entries+len(m.Entries), appends+1
+			}
+		}
+	}
+	return entries, appends
+}
+
+// The follower is suspected, campaigns, and comes back with a queue of three seconds, beside a store that is cut off.
+func TestASlowFollowerIsSentEachEntryOnce(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	keys := c.manyRanges(10)
+	c.run(time.Second)
+	c.isolate(2)
+	c.run(time.Second)
+	slow := c.link(1, 3)
+	slow.held = true
+	var answers []*answer
+	for _, key := range keys {
+		answers = append(answers, c.nodes[1].submit(c.client().prewrite(key)))
+	}
+	c.run(3 * time.Second)
+	entries, appends := 0, 0
+	for range 10 * time.Second / TickInterval {
+		queue, share := slow.frames, min(len(slow.frames), 2)
+		slow.frames = queue[:share:share]
+		e, a := c.heldEntries(slow)
+		entries, appends = entries+e, appends+a
+		for _, encoded := range slow.frames {
+			frame, err := peers.DecodeFrame(encoded)
+			c.must(err)
+			c.nodes[3].host.Receive(&frame)
+		}
+		slow.frames = queue[share:]
+		c.run(TickInterval)
+	}
+	if entries != len(keys) || appends > 4*len(keys) || slices.ContainsFunc(answers, func(a *answer) bool { return !a.done }) {
+		t.Fatalf("%d writes took %d entries in %d appends", len(keys), entries, appends)
+	}
+}
+
+func TestEntriesThatAFollowerHasDroppedAreSentAgain(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.run(time.Second)
+	slow := c.link(1, 3)
+	slow.held = true
+	c.put("k")
+	for i, encoded := range slow.frames { // No frame is missing, as when it has had no room for them.
+		frame, err := peers.DecodeFrame(encoded)
+		c.must(err)
+		frame.Messages = nil
+		slow.frames[i] = frame.Encode()
+	}
+	slow.held = false
+	c.until("the follower has them", func() bool { return c.nodes[3].replica("k").log.Last() == c.nodes[1].replica("k").log.Last() })
+}
+
+func TestRefusalsOfAppendsThatWereUnderWayDrawOneCopy(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.run(time.Second)
+	out, back := c.link(1, 3), c.link(3, 1)
+	out.held = true
+	for range 5 {
+		c.put("k")
+	}
+	written, _ := c.heldEntries(out)
+	frame, err := peers.DecodeFrame(out.frames[0])
+	c.must(err)
+	frame.Messages = nil
+	out.frames[0], out.held, back.held = frame.Encode(), false, true
+	c.settle()
+	out.held = true
+	for refusals := back.frames; len(refusals) > 0; refusals = refusals[1:] {
+		back.frames, back.held = refusals[:1:1], false
+		c.settle()
+		back.held = true
+	}
+	c.nodes[1].host.replication.probeFollower(c.nodes[1].replica("k"), c.nodes[3].replica("k").id)
+	c.settle()
+	if again, _ := c.heldEntries(out); again != written {
+		t.Fatalf("%d entries were sent again, of %d", again, written)
+	}
+}
