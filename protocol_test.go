@@ -88,6 +88,7 @@ var gatedFifth = map[string]string{
 	"Hold.renewed":                      "capture/serve/renew.go",
 	"RangeImage.stretches":              "store/loop.go",
 	"PeerDone.floor":                    "store/loop.go", // It answers an image with stretches.
+	"StoreStats.disk_passing_bytes":     "store/chores.go",
 }
 
 // ofClients pass only between a node and a client, whose protocols have no version and only gain fields.

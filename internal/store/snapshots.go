@@ -58,16 +58,21 @@ func (s *store) receiveSnapshot(ctx context.Context, first *pb.SnapshotChunk, st
 	var need engine.Need
 	var delta replica.Delta
 	var fitsInPlace bool
+	var vacated uint64
 	if err := onLoop(func() (err error) {
 		if err = s.host.CheckSnapshot(first.Header); err != nil {
 			return err
 		}
 		if delta = s.host.DeltaOf(first.Header); delta.Whole() {
 			need, fitsInPlace, err = s.host.SnapshotNeed(first.Header)
+			vacated = s.host.VacatedBytes()
 		}
 		return err
 	}); err != nil {
 		return err
+	}
+	if fitsInPlace && first.Header.Need != pb.SnapshotHeader_NEED_QUORUM {
+		s.reclaimer.awaitRoom(ctx, first.Header.Image.Bytes, vacated)
 	}
 	image, space := first.Header.Image, s.disk.Space()
 	size := image.Bytes

@@ -5,7 +5,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
@@ -16,6 +19,13 @@ const (
 	minCompactedBytes, ampleCompactedBytes = 1 << 20, 512 << 20
 	// One part in garbageShare of a range may be garbage, or in shortGarbageShare once room is short.
 	garbageShare, shortGarbageShare = 3, 30
+	// What replicas have left behind, when they were replaced or moved away, may take one part in vacatedShare of the ample room.
+	vacatedShare = 4
+	// A snapshot that would leave less than the reserve, and one part in slackShare more, waits for that room. The more is
+	// replaced between two compactions, the fewer of them it takes. It waits for roomPatience at the most,
+	// which its sender outlasts, and looks after each roomInterval.
+	slackShare                 = 3
+	roomPatience, roomInterval = 10 * time.Second, 50 * time.Millisecond
 )
 
 // A reclaimer compacts where much has been deleted. Pebble reclaims that in its own time, which without writes is never.
@@ -23,6 +33,8 @@ type reclaimer struct {
 	disk *engine.Pebble
 	// takeWaste is [replica.Host.TakeWaste].
 	takeWaste func(share uint64) []engine.Bounds
+	// compacted is the count of vacated bytes as of the last compaction of them.
+	compacted atomic.Uint64
 
 	// These two are as of the last takeWaste.
 	taken      replica.Counts
@@ -51,15 +63,32 @@ func (rc *reclaimer) giveBackSpace(ctx context.Context, now replica.Counts) {
 	}
 	enough := max(minCompactedBytes, min(rc.disk.TableBytes()/share, ampleCompactedBytes))
 	vacated := now.Destroyed != rc.taken.Destroyed || now.SnapshotsInstalled != rc.taken.SnapshotsInstalled
-	due := now.GarbageBytes-rc.taken.GarbageBytes > enough || room != engine.Ample && vacated
+	affordable := max(minCompactedBytes, rc.disk.RoomBytes()/vacatedShare)
+	due := now.GarbageBytes-rc.taken.GarbageBytes > enough || now.VacatedBytes-rc.taken.VacatedBytes > affordable || room != engine.Ample && vacated
 	// A store that takes no more entries would otherwise keep the files that its last burst has left.
 	shrinks := rc.disk.Room() >= engine.Full && rc.disk.LogIsLarge()
 	// With less room, garbage is worth compacting that was not before.
 	if (due || shrinks || share > max(rc.takenShare, garbageShare)) && len(rc.pending) == 0 {
 		rc.pending, rc.taken, rc.takenShare = rc.takeWaste(share), now, share
 	}
-	if (shrinks || len(rc.pending) > 0) && rc.disk.CompactWithin(ctx, rc.pending...) {
+	if (shrinks || len(rc.pending) > 0 || (due || room != engine.Ample) && rc.disk.HasCutTables()) && rc.disk.CompactWithin(ctx, rc.pending...) {
 		rc.pending = nil
+	}
+	if len(rc.pending) == 0 {
+		rc.compacted.Store(rc.taken.VacatedBytes)
+	}
+}
+
+// awaitRoom comes before a snapshot that replaces a replica. They arrive faster than the replaced bytes are
+// freed, and would fill a disk that has room for them all. So each waits a while for those before it.
+func (rc *reclaimer) awaitRoom(ctx context.Context, size, vacated uint64) {
+	ctx, cancel := context.WithTimeout(ctx, roomPatience)
+	defer cancel()
+	lacksRoom := func() bool {
+		space := rc.disk.Space()
+		return space.Reserve > 0 && space.Free < space.Reserve+space.Reserve/slackShare+size
+	}
+	for lacksRoom() && (rc.compacted.Load() < vacated || rc.disk.Compacting()) && sleep.For(ctx, roomInterval) {
 	}
 }
 

@@ -35,7 +35,7 @@
 // A store that is short of room is given no replica, and one that is nearly full no leader. Long before that, once its data
 // takes 70% of what it could hold, it gives replicas to stores with emptier disks, however few it has. Balance fills no disk
 // beyond 60%, unless the giver's stays fuller still. So stores hold equal shares while there is plenty of room, and shares
-// that follow their disks' sizes when there is not. See journal/moving-data.md.
+// that follow their disks' sizes when there is not. Bytes that a store gives back by itself do not count. See journal/moving-data.md.
 //
 // Moves yield to commits. While new transactions wait in a store for over 35 ms, that store slows the snapshots that it
 // sends and takes, down to an eighth of their pace. While the oracle sheds transactions, control begins only one move a

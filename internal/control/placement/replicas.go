@@ -78,7 +78,7 @@ func (sh *shedding) shed(s *store, r *directory.Range) *Task {
 				continue
 			}
 			if score, direct, ok := sh.weigh(s, r, from, to); ok && (best == nil || score > bestScore) && sh.linked(to) && sh.canFill(r.Leader, r, to) {
-				if g := sh.goal(r, to); s.Full || !sh.overheats(r, g) {
+				if g := sh.goal(r, to); s.crammed() || !sh.overheats(r, g) {
 					best, bestScore = NewTask(Balance, g, r), score
 					best.direct, best.rate = direct, r.Rate
 				}

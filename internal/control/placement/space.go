@@ -44,19 +44,20 @@ const maxDensity = 2
 // observe takes the store's latest report, and the bytes of the ranges that it has now. As far as ranges that have
 // left can explain a rise of density, it is believed only slowly, or a store would go on shedding until it had compacted.
 func (d *disk) observe(s Store, bytes int, elapsed time.Duration) {
-	if d.capacity = float64(s.UsedBytes + s.RoomBytes); s.RoomBytes == 0 && !s.ShortOfRoom {
+	used := float64(s.UsedBytes - min(s.UsedBytes, s.PassingBytes))
+	if d.capacity = used + float64(s.RoomBytes); s.RoomBytes == 0 && !s.ShortOfRoom {
 		d.capacity = 0
 	}
 	density := cmp.Or(d.density, 1)
 	if bytes > 0 {
-		density = min(float64(s.UsedBytes)/float64(bytes), maxDensity)
+		density = min(used/float64(bytes), maxDensity)
 	}
-	d.overhead = float64(s.UsedBytes) - density*float64(bytes)
+	d.overhead = used - density*float64(bytes)
 	fade := min(elapsed.Seconds()/reclaimTime.Seconds(), 1)
 	d.observed = float64(bytes)
 	d.held = d.observed + max(d.held-d.observed, 0)*(1-fade)
 	if d.density > 0 && density > d.density {
-		density = max(d.density+(density-d.density)*fade, min(float64(s.UsedBytes)/d.held, density))
+		density = max(d.density+(density-d.density)*fade, min(used/d.held, density))
 	}
 	d.density = density
 }
@@ -100,7 +101,11 @@ func (s *store) fill(more int) float64 {
 	return (s.overhead + s.density*bytes + max(1-s.density, 0)*max(bytes-s.observed, 0)) / s.capacity
 }
 
-func (s *store) pressed() bool { return s.Full || s.fill(0) > pressedFill }
+// crammed reports whether the store is full, and would still be short of room without its passing bytes. To move replicas for
+// those would only make more of them, here and on the taker.
+func (s *store) crammed() bool { return s.Full && s.RoomBytes == 0 }
+
+func (s *store) pressed() bool { return s.crammed() || s.fill(0) > pressedFill }
 
 // holds reports whether the store's disk could take a replica of r.
 func (s *store) holds(r *directory.Range) bool {
@@ -110,11 +115,11 @@ func (s *store) holds(r *directory.Range) bool {
 // spares reports whether a move of r for balance leaves the receiver no more crowded than it need be.
 // Only a giver that already refuses its writers may take a receiver above mostOfDisk.
 func spares(from, to *store, r *directory.Range) bool {
-	return (from.Full || to.holds(r)) && to.fill(int(r.Bytes)) <= max(easyFill, from.fill(-int(r.Bytes)))
+	return (from.crammed() || to.holds(r)) && to.fill(int(r.Bytes)) <= max(easyFill, from.fill(-int(r.Bytes)))
 }
 
 // relieves reports whether a move of r is worth making for the giver's space alone. A full store
 // gives up even an empty range, since it is no part of the quorum that the range needs for new values.
 func relieves(from, to *store, r *directory.Range) bool {
-	return from.Full || from.pressed() && r.Bytes > 0 && from.fill(0)-to.fill(0) >= fillMargin
+	return from.crammed() || from.pressed() && r.Bytes > 0 && from.fill(0)-to.fill(0) >= fillMargin
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -145,5 +146,34 @@ func TestALargeStoreMayRebootWithoutBeingReplaced(t *testing.T) {
 		if got := w.now.Sub(began); got != c.wait {
 			t.Errorf("with %+v, repair began after %s", c, got)
 		}
+	}
+}
+
+// Each move leaves garbage on the giver, and sets off compactions on the taker. So does the fault that begins it all.
+func TestPlacementDoesNotAnswerPassingBytesWithMoves(t *testing.T) {
+	t.Parallel()
+	const rangeBytes, capacity, reserve = 3e6, 1.2e9, 0.15e9
+	w := newWorld(t, 1000, 4, 4, 4)
+	w.setSizes(func(int) uint64 { return rangeBytes })
+	w.settle()
+	w.moves = 0
+	passing, held := make([]float64, len(w.stores)), make([]float64, len(w.stores))
+	for second := range 600 {
+		for i := range w.stores {
+			s, bytes := &w.stores[i], float64(w.dir.Store(uint64(i+1)).Bytes)
+			switch {
+			case second == 10 && i < 2:
+				passing[i] = 0.7e9
+			case second > 0:
+				passing[i] = 0.95*passing[i] + 10*math.Abs(bytes-held[i])
+			}
+			held[i] = bytes
+			s.UsedBytes, s.PassingBytes, s.RoomBytes = uint64(bytes+passing[i]), uint64(passing[i]), uint64(max(capacity-bytes, 0))
+			s.ShortOfRoom, s.Full = s.UsedBytes > capacity, s.UsedBytes > capacity+reserve
+		}
+		w.tick()
+	}
+	if w.moves > 0 {
+		t.Errorf("there were %d moves in a cluster that was even", w.moves)
 	}
 }

@@ -18,7 +18,8 @@ const (
 )
 
 func (e *Pebble) rewriteEnded(info pebble.BlobFileRewriteInfo) {
-	if info.Err == nil && info.Output.ValueSize >= info.Input.ValueSize {
+	// One that began before the last cut table was rewritten says nothing of the next.
+	if info.Err == nil && info.Output.ValueSize >= info.Input.ValueSize && !within(&e.uncutAt, info.TotalDuration) {
 		e.futileAt.Store(new(time.Now()))
 	}
 }

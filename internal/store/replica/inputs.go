@@ -243,6 +243,9 @@ func (h *Host) SweepEagerly(eager bool) { h.collector.eager = eager }
 // been collected and not written over, and in those that have left. The next call does not repeat them.
 func (h *Host) TakeWaste(share uint64) []engine.Bounds { return h.collector.takeWaste(share) }
 
+// VacatedBytes returns that one of the [Counts].
+func (h *Host) VacatedBytes() uint64 { return h.counts.VacatedBytes }
+
 // FinishSweep deletes what Run found, and reports whether to Run again.
 func (h *Host) FinishSweep(s *Sweep) (more bool) { return h.collector.finishSweep(s) }
 

@@ -115,6 +115,7 @@ func (lc *lifecycle) destroy(r *replica, goneBelow uint64) {
 	if r.desc != nil {
 		lc.storage.write(vacancy(r.desc.Span()))
 		lc.storage.clear(r.desc.Span())
+		lc.counts.VacatedBytes += r.table.Bytes
 	}
 	lc.counts.Destroyed++
 }

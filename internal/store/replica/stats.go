@@ -37,6 +37,7 @@ type Counts struct {
 	PushCalls, ReadsAhead, Lookups         uint64
 	RefusedQueued, RefusedLocks            uint64
 	Guards, GuardWaits                     uint64
+	VacatedBytes                           uint64 // Of the replicas that were destroyed, or replaced whole.
 	SweptBytes                             uint64
 	ReplicatedBytes, GarbageBytes          uint64
 }

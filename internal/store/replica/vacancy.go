@@ -26,13 +26,9 @@ func (st *storage) clear(sp span.Span) {
 	for _, b := range boundsOf(sp) {
 		st.disk.DeleteRange(b)
 	}
-	st.compactSoon(sp)
+	st.cleared = append(st.cleared[max(len(st.cleared)-maxClearedSpans, 0):], sp)
 	st.disk.Delete(vacancy(sp).Key)
 	st.disk.Commit() // A store that has nothing else to write would keep them.
-}
-
-func (st *storage) compactSoon(sp span.Span) {
-	st.cleared = append(st.cleared[max(len(st.cleared)-maxClearedSpans, 0):], sp)
 }
 
 // clearVacancies finishes what a power cut has interrupted. Nothing else would ever collect those keys.
