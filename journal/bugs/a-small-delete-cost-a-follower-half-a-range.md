@@ -9,6 +9,6 @@ We had foreseen that they might have to wait, and wrongly thought that the store
 
 **Fix.** A store remembers the keys and the bytes that it has given up in that way, and may take as many back, down to 6% of its reserve. So may any first copy without which a range has no quorum.
 
-**Cost.** It forgets them at a restart. If it restarts between two parts, the rest wait until it has room or their range needs it.
+The first fix forgot them at a restart, so the other parts then waited for room. From cluster version 5, the latest 32 are written in the group that installs the snapshot.
 
-**Test.** `TestAFollowerMayTakeBackAsMuchAsItHasGivenUpForTheFirstPartOfARange`.
+**Tests.** `TestAFollowerMayTakeBackAsMuchAsItHasGivenUpForTheFirstPartOfARange` and `TestAFollowerTakesBackWhatItHasGivenUpAfterARestartToo`.

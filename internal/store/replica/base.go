@@ -10,7 +10,7 @@ type base struct {
 	limits Limits
 	clock  clock.Clock
 	counts Counts
-	deltas func() bool // See Config.Deltas.
+	fifth  func() bool // See Config.Fifth.
 	// ended says that the store's disk is an old one, so it must say and sync nothing more.
 	ended bool
 }

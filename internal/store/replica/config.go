@@ -113,8 +113,8 @@ type Config struct {
 	// Gap returns the latest gap in the log of decisions, as of the last fence or later. It is nil where there is no log.
 	Gap    func() sequence.Gap
 	Limits Limits
-	// Deltas reports whether the cluster's version lets a snapshot leave out what its receiver has. If it is nil, that does.
-	Deltas func() bool
+	// Fifth reports whether the formats of cluster version 5 may be used. If it is nil, they may.
+	Fifth func() bool
 	// Offer, if set, is given each logged part as its locks are proposed, and must copy what it keeps. Serials count from 1.
 	Offer func(serial uint64, part *txn.Effects)
 	// RecordStarts asks control to record incarnations, by store, and at last calls Host.StartsRecorded. It is

@@ -53,7 +53,7 @@ func (r *replica) wrote(floor timestamp.TS, bytes int) {
 // imageOf is [replica.image] with the stretches, if the cluster's version has them.
 func (b *base) imageOf(r *replica) *pb.RangeImage {
 	image := r.image()
-	if image != nil && b.deltas() {
+	if image != nil && b.fifth() {
 		for _, s := range r.stretches[r.sharedStretches():] {
 			image.Stretches = append(image.Stretches, &pb.Stretch{Index: s.after.Index, Term: s.after.Term, Floor: uint64(s.floor), Bytes: s.bytes})
 		}

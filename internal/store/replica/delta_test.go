@@ -252,7 +252,7 @@ func TestADeltaKeepsSweepsWaitingForVersionsThatAnEarlierSnapshotBroughtEarly(t 
 func TestNoStretchIsStoredOrSentBeforeItsClusterVersion(t *testing.T) {
 	t.Parallel()
 	c := withRows(t)
-	c.nodes[1].host.deltas = func() bool { return false }
+	c.nodes[1].host.fifth = func() bool { return false }
 	c.isolate(3)
 	c.put("missed")
 	c.store3Returns(0, 1, "")

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
@@ -49,32 +48,6 @@ type diskRoom struct {
 	wanted int
 	// givenUp are the latest spans that it has cleared, because a snapshot had only the first part of its replica.
 	givenUp []givenUp
-}
-
-// A givenUp is the room that the other parts may take back, however full the disk is with them.
-type givenUp struct {
-	span  span.Span
-	bytes uint64
-}
-
-// givenUpAt returns nil if there is none.
-func (room *diskRoom) givenUpAt(key []byte) *givenUp {
-	for i, g := range slices.Backward(room.givenUp) {
-		if g.span.Contains(key) {
-			return &room.givenUp[i]
-		}
-	}
-	return nil
-}
-
-// noteSnapshot comes before an image replaces r.
-func (room *diskRoom) noteSnapshot(r *replica, image *pb.RangeImage) {
-	if g := room.givenUpAt(image.Range.Start); r.desc == nil && g != nil {
-		g.bytes -= min(g.bytes, image.Bytes)
-	} else if r.desc != nil && span.CompareEnds(r.desc.End, image.Range.End) > 0 {
-		rest := givenUp{span.Span{Start: image.Range.End, End: r.desc.End}, r.table.Bytes - min(r.table.Bytes, image.Bytes)}
-		room.givenUp = append(room.givenUp[max(len(room.givenUp)-maxClearedSpans, 0):], rest)
-	}
 }
 
 // claimed returns the room for the entries that the measurement does not show.

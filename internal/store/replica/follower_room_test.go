@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -190,9 +189,6 @@ func giveUpSecondPart(t *testing.T) (*rig, *node, *pb.SnapshotHeader) {
 
 func TestAFollowerTakesBackWhatItHasGivenUpAfterARestartToo(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A nearly full store that restarts while it replaces a range in parts stays behind", "too little room") {
-		return
-	}
 	c, follower, header := giveUpSecondPart(t)
 	c.run(time.Second)
 	follower.losePower(0)

@@ -26,9 +26,9 @@ func Open(cfg Config) (*Host, error) {
 
 // assemble makes the parts of a host from the bottom up, and gives each the ones that it uses.
 func assemble(cfg Config) *Host {
-	b := &base{env: cfg.Env, limits: cfg.Limits, clock: clock.Clock{HighestFence: cfg.Fence}, deltas: cfg.Deltas}
-	if b.deltas == nil {
-		b.deltas = func() bool { return true }
+	b := &base{env: cfg.Env, limits: cfg.Limits, clock: clock.Clock{HighestFence: cfg.Fence}, fifth: cfg.Fifth}
+	if b.fifth == nil {
+		b.fifth = func() bool { return true }
 	}
 	newSet := setMaker()
 	h := &Host{base: b, replicas: newRegistry(newSet), resolver: resolver.New(), recent: recent.NewLog(cfg.Limits.Recent)}

@@ -130,7 +130,7 @@ func TestAProposalThatASnapshotSkipsHasAnUnknownOutcome(t *testing.T) {
 	c.link(2, 1).cut, c.link(3, 1).cut = true, true
 	prewrite := old.submit(c.client().prewrite("k"))
 	c.replace(old, "k")
-	c.leader("k").host.deltas = func() bool { return false } // For a delta it would first apply its own log.
+	c.leader("k").host.fifth = func() bool { return false } // For a delta it would first apply its own log.
 	c.put("l")
 	c.leaveBehind()
 	c.heal()
