@@ -62,6 +62,7 @@ type Client struct {
 	sweepCalls chan struct{}
 	// smallCalls has one for each small answer of Scan, likewise.
 	smallCalls chan struct{}
+	lookups    lookupSlots
 }
 
 // Keys selects the keys in both Set and Partition. The zero value is all of them.

@@ -123,10 +123,7 @@ func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round 
 			req.Keys, req.Timestamps, oldest = append(req.Keys, r.Key()), append(req.Timestamps, uint64(r.TS())), min(oldest, r.TS())
 		}
 		call, end := untilUnled(ctx, req.Keys)
-		resp, err := ask(call, l.Client, store, round, func(ctx context.Context, h pb.HistoryClient, t *pb.StreamTarget) (*pb.PreviousResponse, error) {
-			req.Target = t
-			return h.Previous(ctx, req)
-		})
+		resp, err := l.askInTurn(call, store, req, oldest, round)
 		end()
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
 			return &timestamp.TooOldError{TS: oldest - 1, Horizon: horizon}
@@ -158,4 +155,16 @@ func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round 
 		share = share[len(outcomes):]
 	}
 	return nil
+}
+
+func (l *lookup) askInTurn(ctx context.Context, store uint64, req *pb.PreviousRequest, oldest timestamp.TS, round int) (*pb.PreviousResponse, error) {
+	release, err := l.lookups.take(ctx, store, oldest, l.cfg.CallTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return ask(ctx, l.Client, store, round, func(ctx context.Context, h pb.HistoryClient, t *pb.StreamTarget) (*pb.PreviousResponse, error) {
+		req.Target = t
+		return h.Previous(ctx, req)
+	})
 }
