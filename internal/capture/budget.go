@@ -94,8 +94,8 @@ const (
 	programBytes = 48 << 20
 	// The runtime's limit is soft, so one part in marginShare is held back.
 	marginShare = 8
-	// Below minHeapLimit, the collector would never stop.
-	minHeapLimit = 24 << 20
+	// Below minHeapLimit, which a budget of 128 MiB gives, the collector hardly stops while a few readers catch up.
+	minHeapLimit = 64 << 20
 	// Nearly all of capture's garbage is blocks with no pointers. A heap that is
 	// mostly small would otherwise be collected dozens of times a second.
 	gcPercent = 400
