@@ -29,6 +29,8 @@ import (
 // waitNotice is how long control may be missing before the log says so.
 const waitNotice = 5 * time.Second
 
+const feedDir = "feed"
+
 // Config is a capture node's own settings.
 type Config struct {
 	Control []string
@@ -44,6 +46,9 @@ type Config struct {
 func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if cfg.Shard.Of <= 1 {
 		cfg.Shard = change.Partition{}
+	}
+	if err := shard.MakeRoom(vfs.Default, filepath.Join(n.Dir, feedDir)); err != nil {
+		return err
 	}
 	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Cache: true, Log: n.Log, Stuck: n.Stuck, Version: n.Version})
 	if err != nil {
@@ -169,7 +174,7 @@ var errTimelineEnded = errors.New("the timeline has ended")
 func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err error) {
 	p := &pipeline{timeline: timelines.Current()}
 	fs := disk.Watch(vfs.Default, disk.Hooks{Begin: c.node.WatchDisk})
-	p.shard, err = c.openShard(c.cfg.shard(fs, filepath.Join(c.node.Dir, "feed"), timelines, c.node.Log))
+	p.shard, err = c.openShard(c.cfg.shard(fs, filepath.Join(c.node.Dir, feedDir), timelines, c.node.Log))
 	if err != nil {
 		return err
 	}
@@ -191,7 +196,7 @@ func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err err
 		c.publish(p)
 		g.Go(func() error { return p.previous.Run(ctx) })
 		g.Go(func() error { return p.shard.Run(ctx) })
-		g.Go(func() error { return c.forget(ctx, p.shard) })
+		g.Go(func() error { return c.forget(ctx, p) })
 		g.Go(func() error { c.report(ctx, p); return nil })
 		return p.intake.run(ctx)
 	})

@@ -35,7 +35,7 @@
 //	    key, its value and 17 bytes. Up to half holds changes that wait for a stuck checkpoint, and up to 3/8 holds spools:
 //	    history that was read from the stores and sorted, for readers that the log no longer reaches. Previous values take up
 //	    to half of the rest, while feeds ask for them. When it runs out: The oldest part is dropped, and read from the stores
-//	    if anyone wants it.
+//	    if anyone wants it. The node takes less if the disk has less room, so as to leave a quarter of that, or 3 GiB.
 //	  - Flag: --memory. What it decides: How soon changes spill to disk, how large the reads from the stores are, and how
 //	    often Go collects garbage. When it runs out: Changes spill to disk, and readers of old history take turns.
 //	  - Flag: "--shard I/N". What it decides: Only the keys with "XXH64(key) mod N = I".
@@ -76,12 +76,11 @@
 // # How long a deleted value stays
 //
 // A capture node removes changes from its disk 10 to 20 seconds after the horizon has passed them, as long as it runs and
-// reaches control. That covers the log, the previous values and the spill. So a value that you delete leaves capture soon
+// reaches control. That covers the log, the previous values, the spill and the spools. So a value that you delete leaves capture soon
 // after the stores may collect it, which is after --gc-ttl unless a consumer holds the horizon back.
 //
 // A log that was set aside after a recovery of ranges stays until you delete it, since it may be the last copy of lost
-// commits. A spool stays until its readers have finished with it, or have stalled for a minute or two. Files are deleted in
-// the ordinary way, and are not overwritten.
+// commits. Files are deleted in the ordinary way, and are not overwritten.
 //
 // # What happens when
 //
@@ -116,7 +115,8 @@
 //     little more. If it is still below the horizon then, it gets resume_too_old.
 //   - Event: Many readers want the stores at once. Capture: Serves in turn the reader that has waited longest, the one that
 //     has read most, and the newest. Readers: All slow down; none starves.
-//   - Event: A write to the disk fails. Capture: Exits, saying so. Readers: Fail over.
+//   - Event: A write to the disk fails. Capture: Exits, saying so. If the disk is full, its next start drops the oldest
+//     part of the cache. Readers: Fail over.
 //
 // # When a capture node is slow
 //

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -14,17 +13,19 @@ const forgetAfter = 10 * time.Second
 
 // forget removes from the disk what the stores have collected, until ctx ends or the disk fails.
 // It leaves alone a log that was set aside, which may be the last copy of lost commits.
-func (c *capture) forget(ctx context.Context, s *shard.Shard) error {
+func (c *capture) forget(ctx context.Context, p *pipeline) error {
 	for {
 		// While control does not answer this gives 0, and the horizon does not move either.
 		horizon, _ := c.link.Horizon(ctx)
+		ofEachKey, _ := c.link.Horizons(ctx)
 		if !sleep.For(ctx, forgetAfter) {
 			return nil
 		}
+		p.cursors.Forget(ofEachKey)
 		if horizon == 0 {
 			continue
 		}
-		if err := s.Forget(horizon); err != nil {
+		if err := p.shard.Forget(horizon); err != nil {
 			return err
 		}
 	}

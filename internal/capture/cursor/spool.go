@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/pending"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/horizons"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -132,6 +133,18 @@ func (s *Source) leaveSpool(sp *spool) {
 	if last {
 		sp.stop(nil)
 		<-sp.done
+	}
+}
+
+// Forget has the spools deleted that may hold a change which the stores have collected. Their readers ask the stores.
+func (s *Source) Forget(collected horizons.Map) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sp := range s.spools {
+		if sp.after < collected.Highest(sp.keys.Spans()...) {
+			sp.spent.Store(true)
+			sp.stop(nil)
+		}
 	}
 }
 

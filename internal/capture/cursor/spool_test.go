@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/horizons"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -315,4 +317,20 @@ func TestPreviousValuesComeNeitherFromTheLogNorFromASpoolOfChanges(t *testing.T)
 	} {
 		r.mustReach(w.now)
 	}
+}
+
+func TestASpoolGoesOnceTheHorizonOfItsKeysHasEnteredIt(t *testing.T) {
+	w := newPatientWorld(t)
+	r := w.read(Request{From: w.backlog(2000), Keys: span.Prefixes([]byte("a"), []byte("b"))}).intoSpool()
+	replay := &r.Cursor.(*cursor).replay
+	first, next := replay.spool, replay.nextSpool
+	w.source.Forget(horizons.Sparing(w.now, []horizons.Hold{{Keys: r.Cursor.(*cursor).req.Keys, From: first.after}}))
+	if first.spent.Load() {
+		t.Fatal("it goes for the horizon of other keys")
+	}
+	w.source.Forget(horizons.Flat(first.after + 1))
+	if <-first.done; len(w.spools()) != 1 || next.spent.Load() {
+		t.Fatalf("the spools %v are left", w.spools())
+	}
+	r.mustReach(w.now)
 }

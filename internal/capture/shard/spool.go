@@ -42,7 +42,10 @@ func (s *Shard) NewSpool(blockBytes, bins int, withSums bool) *Spool {
 
 // MaxSpoolBytes is the disk that all spools together may take. Beside a full spill,
 // it leaves each of the two logs its newest segment.
-func (s *Shard) MaxSpoolBytes() int64 { return s.cfg.DiskBytes/2 - 2*s.cfg.DiskBytes/minSegments }
+func (s *Shard) MaxSpoolBytes() int64 {
+	budget := s.diskBytes.Load()
+	return budget/2 - 2*budget/minSegments
+}
 
 // SetSpoolBytes has the log make way for spools of so many bytes in all, at its next flush.
 func (s *Shard) SetSpoolBytes(bytes int64) {

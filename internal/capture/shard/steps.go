@@ -139,7 +139,7 @@ func (s *Shard) Spill() error {
 	s.spillMu.Lock()
 	defer s.spillMu.Unlock()
 	// The newest quarter stays, for the readers that follow the arrivals.
-	diskBytes := s.cfg.DiskBytes / 2
+	diskBytes := s.diskBytes.Load() / 2
 	runBytes := min(s.cfg.PendingBytes*3/4, diskBytes/2)
 	for u := s.usage(); u.Chunks > s.cfg.PendingBytes; u = s.usage() {
 		if u.Disk+runBytes <= diskBytes && u.Index <= s.cfg.IndexBytes {
@@ -179,7 +179,7 @@ func (s *Shard) writeRun(maxBytes int64) (spilled bool, err error) {
 // Flush writes the log's tail, and deletes what is needless or over the budget.
 func (s *Shard) Flush() error {
 	s.mu.Lock()
-	garbage, spill := s.garbage, s.set.Usage().Disk+s.spilling.Load()
+	garbage, spill, spilling := s.garbage, s.set.Usage().Disk, s.spilling.Load()
 	s.garbage = nil
 	s.mu.Unlock()
 	for _, run := range garbage {
@@ -187,7 +187,9 @@ func (s *Shard) Flush() error {
 			return diskError(s.cfg.Dir, err)
 		}
 	}
-	if err := s.flushLogs(s.cfg.DiskBytes - spill - s.spooled.Load()); err != nil {
+	changes, previous := s.log.Stats(), s.previous.Stats()
+	budget := s.fitDisk(spill + changes.Bytes - changes.Unwritten + previous.Bytes - previous.Unwritten)
+	if err := s.flushLogs(budget - spill - spilling - s.spooled.Load()); err != nil {
 		return diskError(s.cfg.Dir, err)
 	}
 	return nil
