@@ -9,6 +9,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 - [raft-log](raft-log.md): one journal for the entries of all ranges, and locks in memory.
 - [log-files](log-files.md): that journal in files of its own, Pebble without a log, and values apart from keys.
+- [catching-up-by-versions](catching-up-by-versions.md): a follower that the log no longer reaches is sent only the newer versions, and why the journal is not kept instead.
+- [freeing-replaced-bytes](freeing-replaced-bytes.md): tables that a snapshot has cut, snapshots that wait for room, and placement by the bytes that stay.
 - [store-loop](store-loop.md): one loop for all ranges, and how it bears an overload.
 - [client-memory](client-memory.md): bounding in bytes what clients make a store hold, without ceasing to read them.
 - [uptime](uptime.md): a quiet store through a simulated week, and all else that grew with time.

@@ -291,6 +291,27 @@ These were planted when they were added, against 200 seeds of `TestWithPartings`
 | `parting-split-waits` | A range that a restart splits off again inherits its parent's excuse | not in 200 | `TestARangeThatARestartSplitsOffAgainNeedsNoDeadPeer` |
 | `parting-survives-cold-start` | A cold start of control voids all partings | not simulated | `TestAColdStartOfControlVoidsPartings` |
 
+## Deltas
+
+These undo [the rules of deltas](catching-up-by-versions.md#the-rules). They were planted when they were added, against 300 seeds of `TestWithAbsences`, and against the tests of `delta_test.go`. `make mutants` runs the usual seeds in their place.
+
+| Bug | The rule that it undoes | Seeds until the simulation caught it | First other test that caught it |
+|---|---|---|---|
+| `delta-below-horizon` | A delta begins above all that its sender may have collected | 4 (a delta is false) | `TestARangeIsSentWholeIfAMissedDeleteHasBeenCollected` |
+| `delta-after-a-gap` | A replica asks for a delta only after an entry that it has | 1 (a delta is false) | `TestWhenAReplicaAsksForADelta` |
+| `delta-after-another-term` | That entry must be of the same term | 38 (recovers) | `TestWhenAReplicaAsksForADelta` |
+| `delta-before-own-log` | A replica applies its log up to that entry before it takes the delta | 1 (a delta is false) | `TestAFollowerAppliesItsOwnLogBeforeADelta` |
+| `delta-of-one-stretch` | A delta has the versions of all later stretches too | 1 (a delta is false) | `TestOnlyTheNewPartOfARangeThatHasSplitIsSentWhole` |
+| `floor-of-last-entry` | A stretch's floor is the oldest time that any of its entries has written | 2 (a delta is false) | `TestADeltaHasTheRollbackOfAnOldTransactionAndLoadedVersions` |
+| `delta-with-senders-debt` | A replica that keeps its versions keeps its own debt of collection | not in 300 | `TestAfterADeltaAStoreCollectsWhatItsLeaderAlreadyHas` |
+| `delta-never-swept` | It also owes a sweep for the versions of the delta | not in 300 | `TestAStoreCollectsBeneathADeltaThatItsOwnHorizonHadPassed` |
+| `delta-forgets-replay` | It still does not sweep versions that are ahead of its log | not in 300 | `TestADeltaKeepsSweepsWaitingForVersionsThatAnEarlierSnapshotBroughtEarly` |
+| `stretches-outlive-merge` | No stretch begins before a merge | 20 (recovers) | `TestARangeThatHasMergedIsSentWhole` |
+| `delta-keeps-locks` | A delta replaces all locks | 1 (a delta is false) | `TestAFollowerAppliesItsOwnLogBeforeADelta` |
+| `delta-lacks-floor` | A delta has the versions at its very floor | 1 (a delta is false) | `TestAStoreCollectsBeneathADeltaThatItsOwnHorizonHadPassed` |
+| `floor-without-markers` | Markers lower a stretch's floor too | 1 (a delta is false) | `TestADeltaHasTheRollbackOfAnOldTransactionAndLoadedVersions` |
+| `delta-after-unload` | No delta crosses the removal of a version | not in 300 | `TestARangeIsSentWholeIfAVersionHasBeenRemoved` |
+
 ## Sequenced commits
 
 These undo [the protocol's rules](sequenced-commits.md#the-rules), and were planted when they were added, against 300 seeds.

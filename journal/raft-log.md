@@ -33,7 +33,7 @@ The journal has since moved out of Pebble, into [files of its own](log-files.md)
 **What it costs.**
 
 - A restarted store's logs begin at its last save. If it then leads a range whose other follower has been
-  away for longer than that, the follower needs a snapshot.
+  away for longer than that, the follower needs a snapshot, which has [only the newer versions](catching-up-by-versions.md).
 - Logs for lagging followers are bounded by memory (192 MiB a store), not by disk.
 - Collecting garbage must wait until a replica has applied what it had before the restart, or a replayed
   put could come back from under a collected delete.
