@@ -36,13 +36,20 @@ type PermitRequest struct {
 // TakePermits asks whether some nodes may be stopped. If that would stop a range, control
 // or the feed, it grants nothing, and returns an AdminError with the status 409 that says why.
 func (a *Admin) TakePermits(ctx context.Context, req PermitRequest) ([]Permit, error) {
+	if req.Holder == "" { // A node that gives up may have granted it, and the next must not take that for a stranger's.
+		req.Holder = rand.Text()
+	}
 	body := struct {
 		PermitRequest
 		Seconds int64 `json:"seconds,omitempty"`
 	}{req, int64(math.Ceil(req.For.Seconds()))}
 	var reply adminapi.Permits
-	err := a.call(ctx, http.MethodPost, "/v1/permits", body, &reply)
-	return reply.Permits, err
+	for tried, first := 1, int(a.last.Load()); ; tried, first = tried+1, first+1 {
+		err := a.callFrom(ctx, first, http.MethodPost, "/v1/permits", body, &reply)
+		if refusal, ok := errors.AsType[*AdminError](err); !ok || refusal.Status != http.StatusServiceUnavailable || tried >= len(a.urls) {
+			return reply.Permits, err
+		}
+	}
 }
 
 // maxUnknownAsks leaves a capture node ten seconds to rejoin a control node that has restarted, and so does not know it.

@@ -75,7 +75,7 @@ func (s *server) postPermits(w http.ResponseWriter, r *http.Request) error {
 	} else if seconds > uint64(maxPermitTime.Seconds()) {
 		p.Fail(`"seconds" must be at most %.0f, which is a day: drain a store that will be down for longer`, maxPermitTime.Seconds())
 	}
-	if err := p.Err(); err != nil {
+	if err := cmp.Or(p.Err(), s.checkStoresKnowOfThis()); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), outcomeWait)

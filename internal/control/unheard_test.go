@@ -143,3 +143,43 @@ func TestAStoreThatOnlyOtherControlNodesHearIsNotLost(t *testing.T) {
 		return nil
 	})
 }
+
+// The first node is like one that has replaced another at a new address, before the stores have been restarted.
+func TestANodeThatNoStoreKnowsLeavesStatusAndPermitsToTheOthers(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	controltest.NewStores(t, c.Addresses()[1:]).Add(3, 3)
+	must(c.Nodes[1].Admin().WaitReady(bounded(t), 3, 0))(t)
+	controltest.Eventually(t, func() error {
+		if _, err := c.Nodes[0].Admin().Status(bounded(t)); err == nil || !strings.Contains(err.Error(), "no store has ever reported") {
+			return fmt.Errorf("its status ends with %v", err)
+		}
+		return nil
+	})
+	controltest.Eventually(t, func() error {
+		// These stores have no runs, so that is the one refusal which a node that hears them gives.
+		_, err := c.Admin().TakePermits(bounded(t), client.PermitRequest{Nodes: []string{"1"}})
+		if err != nil && !strings.Contains(err.Error(), "is down or stopping already") {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestAStoreThatOtherNodesHearIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	for i := range c.Nodes {
+		controltest.NewStores(t, slices.Delete(c.Addresses(), i, i+1)).AddTo(fmt.Sprint("r", i))
+	}
+	var oracle *controltest.Node
+	var missed []uint64
+	controltest.Eventually(t, func() error {
+		oracle = c.Nodes[slices.Index(c.Addresses(), c.Nodes[0].Status().Oracle)]
+		if missed = oracle.Status().CutOff(); len(missed) != 1 {
+			return fmt.Errorf("the oracle is cut off from %v", missed)
+		}
+		return nil
+	})
+	conflict(t, oracle.Admin().LoseStore(bounded(t), missed[0]), "is running")
+}

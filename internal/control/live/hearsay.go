@@ -39,6 +39,14 @@ func (st *store) cutOff(now time.Time) bool {
 	return !st.up && now.Sub(st.vouched) < downAfter && st.vouched.Sub(st.heard) >= downAfter
 }
 
+// Runs reports whether a store has just been heard, by this node or by others.
+func (s *State) Runs(id uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	st := s.stores[id]
+	return st != nil && (st.up || st.cutOff(time.Now()))
+}
+
 // Vouch takes another control node's word that it hears some stores.
 func (s *State) Vouch(ids []uint64) {
 	s.mu.Lock()

@@ -36,7 +36,7 @@ func (r Reading) judge() verdict {
 		warnings = append(warnings, fmt.Sprintf("Control node %s is down, so restart no other.", strings.Join(down, " and ")))
 	}
 	if r.UnderReplicated > 0 {
-		warnings = append(warnings, fmt.Sprintf("A store is down, so %d ranges are short of a replica, and the loss of one more can stop the feed.", r.UnderReplicated))
+		warnings = append(warnings, "A store is down, so the loss of one more can stop the feed.")
 	}
 	if sentence := r.warnOfZones(); sentence != "" {
 		warnings = append(warnings, sentence)
@@ -48,8 +48,10 @@ func (r Reading) judge() verdict {
 		v.Headline = fmt.Sprintf("The checkpoint is moving, but store %d is slower than the others.", all[0].Store)
 		warnings = append(warnings, "The card below says how.")
 	}
-	if v.Detail = strings.Join(append(warnings, v.Detail), " "); len(warnings) > 0 && v.Tone == "good" {
-		v.Tone = "slow"
+	if v.Tone != "good" { // What explains the headline comes first.
+		v.Detail = strings.Join(append([]string{v.Detail}, warnings...), " ")
+	} else if len(warnings) > 0 {
+		v.Tone, v.Detail = "slow", strings.Join(append(warnings, v.Detail), " ")
 	}
 	return v
 }
