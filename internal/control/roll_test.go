@@ -188,3 +188,30 @@ func TestStoresThatAreDamagedOrIsolatedShowInTheMetrics(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAReplicaThatIsBehindOnlyForAMomentLeavesTheClusterReady(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	check(t, f.admin.Split(bounded(t), keys(60)...))
+	must(f.admin.WaitReady(bounded(t), 3, 0))(t)
+	ranges, rolls := must(f.admin.Ranges(bounded(t), nil, nil))(t), map[uint64]int{}
+	// Two ranges take turns, so that no single roll call finds all of them whole.
+	f.world.LagInRolls(func(r *pb.Range) bool {
+		rolls[r.Id]++
+		return r.Id == ranges[rolls[r.Id]%2].ID
+	})
+	f.await(func(s *client.ClusterStatus) error {
+		if !s.Ready {
+			return fmt.Errorf("the status is %+v", s)
+		}
+		return nil
+	})
+	f.world.LagInRolls(func(r *pb.Range) bool { return r.Id == ranges[0].ID })
+	f.await(func(s *client.ClusterStatus) error {
+		if s.Ready {
+			t.Fatalf("with a replica that stays behind, the status is %+v", s)
+		} else if s.Behind != 1 {
+			return fmt.Errorf("the status is %+v", s)
+		}
+		return nil
+	})
+}

@@ -13,7 +13,8 @@
 | A paused sink was "behind", and hid one that failed | Lag counted as worse than retrying | Sinks in trouble first, and "paused" |
 | One of two zones that were down | It named the first | All of them |
 | 0 replicas on every store, and an error from `range list`, while no range had a leader | A new timeline empties the directory, which only leaders fill | The ranges that followers report as leaderless, which are only shown, and "unknown" for the count |
+| NOT READY in two of eight readings of a sound cluster of 400 stores | One roll call had to find every replica caught up | Ready if each range is whole in one of three roll calls, while at most a twentieth are behind. This was not tried again on such a cluster |
 
 The tables and the chart were also unreadable in a narrow window.
 
-**Tests.** `TestThePageGivesNoFalseGoodNews`, `TestAConsumerThatHangsIsAsFarBehindAsItsAcknowledgement` and `TestRangesThatOnlyFollowersKnowAreShown`.
+**Tests.** `TestThePageGivesNoFalseGoodNews`, `TestAConsumerThatHangsIsAsFarBehindAsItsAcknowledgement`, `TestRangesThatOnlyFollowersKnowAreShown` and `TestAReplicaThatIsBehindOnlyForAMomentLeavesTheClusterReady`.
