@@ -75,16 +75,20 @@ func (s *server) postPermits(w http.ResponseWriter, r *http.Request) error {
 	} else if seconds > uint64(maxPermitTime.Seconds()) {
 		p.Fail(`"seconds" must be at most %.0f, which is a day: drain a store that will be down for longer`, maxPermitTime.Seconds())
 	}
-	if err := cmp.Or(p.Err(), s.checkStoresKnowOfThis()); err != nil {
+	if err := p.Err(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), outcomeWait)
 	defer cancel()
 	for holder = cmp.Or(holder, rand.Text()); ; {
 		granted, err := s.grantPermits(ctx, sel, holder, time.Duration(seconds)*time.Second)
-		if !errors.Is(err, permits.ErrOvertaken) {
-			return answer(w, adminapi.Permits{Permits: describePermits(granted)}, err)
+		if errors.Is(err, permits.ErrOvertaken) {
+			continue
 		}
+		if peer := s.betterKnownPeer(); err != nil && peer != "" {
+			return httpapi.Unavailable("some nodes have never reported to this control node, so ask the one at %s; this one says: %v", peer, err)
+		}
+		return answer(w, adminapi.Permits{Permits: describePermits(granted)}, err)
 	}
 }
 

@@ -152,7 +152,7 @@ func TestANodeThatNoStoreKnowsLeavesStatusAndPermitsToTheOthers(t *testing.T) {
 	must(c.Nodes[1].Admin().WaitReady(bounded(t), 3, 0))(t)
 	controltest.Eventually(t, func() error {
 		if _, err := c.Nodes[0].Admin().Status(bounded(t)); err == nil || !strings.Contains(err.Error(), "no store has ever reported") {
-			return fmt.Errorf("its status ends with %v", err)
+			return errors.Join(errors.New("its status does not send the caller elsewhere"), err)
 		}
 		return nil
 	})
