@@ -94,9 +94,17 @@ func (r *logRig) commit() (name sequence.Name, stamp timestamp.TS) {
 	return name, stamp
 }
 
+// expectVerdict asks again when it is told to, as a store does.
 func (r *logRig) expectVerdict(name sequence.Name, want sequence.Verdict) {
 	r.Helper()
-	if got := r.exchange(&sequence.Up{Questions: []sequence.Name{name}}).Verdicts[0]; got != want {
+	var got sequence.Verdict
+	controltest.Eventually(r, func() error {
+		if got = r.exchange(&sequence.Up{Questions: []sequence.Name{name}}).Verdicts[0]; got.Later {
+			return fmt.Errorf("there is no verdict on %d", name.Start)
+		}
+		return nil
+	})
+	if got != want {
 		r.Fatalf("the verdict on %d is %+v, want %+v", name.Start, got, want)
 	}
 }

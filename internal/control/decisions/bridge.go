@@ -31,7 +31,7 @@ func (k *Keeper) Bridge(req *pb.BridgeRequest, stream pb.Decisions_BridgeServer)
 	if w == nil || timestamp.TS(req.Until) != w.epoch.Floor {
 		return nil
 	}
-	if !w.hasRecovered(stream.Context()) { // Capture takes the time for a gap.
+	if !w.hasRecovered(stream.Context(), longInquest) { // Capture takes the time for a gap.
 		return nil
 	}
 	if err := k.checkCluster(req.ClusterId); err != nil {

@@ -37,7 +37,7 @@ func (w *Writer) keepAnswering(ctx context.Context) {
 		for _, q := range asked {
 			names = append(names, q.names...)
 		}
-		recovered := slices.ContainsFunc(names, earlier) && w.hasRecovered(ctx)
+		recovered := slices.ContainsFunc(names, earlier) && w.hasRecovered(ctx, briefInquest)
 		copied := w.keeper.snapshot() // Before the record, which then has any timeline that explains a lack.
 		verdicts := copied.Verdicts(w.record(), w.epoch.Number, recovered, names)
 		w.epoch.Call(func() {

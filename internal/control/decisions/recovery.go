@@ -105,11 +105,11 @@ func (w *Writer) update(ctx context.Context, edit func(*pb.OracleRecord)) error 
 	})
 }
 
-// hasRecovered reports whether the inquest is over. It waits for that only while the inquest is brief.
-func (w *Writer) hasRecovered(ctx context.Context) bool {
-	brief, cancel := context.WithDeadline(ctx, w.began.Add(briefInquest))
+// hasRecovered reports whether the inquest is over. It waits for that only until the inquest is so old.
+func (w *Writer) hasRecovered(ctx context.Context, patience time.Duration) bool {
+	ctx, cancel := context.WithDeadline(ctx, w.began.Add(patience))
 	defer cancel()
-	await(brief, w.recovered)
+	await(ctx, w.recovered)
 	return isClosed(w.recovered)
 }
 
