@@ -25,6 +25,8 @@ Wider keys are refused too, since they can take in a neighbouring table's withhe
 
 **A fifth case.** An outside test of the connectors tried the new index first, without `--replace`, as the manual offers. A copied template gave it the user's alias, which then found each row twice. An alias now stays parked while it leads to another index with the same keys of the same cluster, unless their rules differ so that neither could replace the other. The story `IndexOnTrialDoublesNoRow` shows it.
 
+**A gap in the fix.** An outside test of it gave the new table a mask for a field that the old `keep` had withheld, and searches got its last four digits. That now counts as a lifted rule too.
+
 **What is left.** The old sink's other indexes are found by listing mappings. A user without that right can replace only the index that has the progress.
 
 **Tests.** The stories `ReplacementIsCompleteAndAsPrivate`, `ReplacementOutlastsTheOldName` and `ClosedIndexIsReplacedOnceItIsOpen` of `TestOpenSearchAsUsersSetItUp`, and `TestARuleIsLiftedOnlyIfMoreCouldShow`.

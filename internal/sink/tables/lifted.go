@@ -15,8 +15,9 @@ func LiftedRule(was, is string) string {
 			return rule
 		}
 	}
-	for _, rule := range after {
-		if strings.HasPrefix(rule, "keep ") && slices.Contains(before, "omit the rest") && !slices.Contains(before, rule) {
+	for _, rule := range after { // Beside a keep, a mask shows its field too.
+		verb, field, _ := strings.Cut(rule, " ")
+		if verb != "omit" && verb != "where" && slices.Contains(before, "omit the rest") && !slices.Contains(before, rule) && !slices.Contains(before, "keep "+field) {
 			return rule
 		}
 	}

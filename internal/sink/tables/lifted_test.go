@@ -28,6 +28,8 @@ func TestARuleIsLiftedOnlyIfMoreCouldShow(t *testing.T) {
 		{"omit: [value.b]", all, "omit value.b"},
 		{"mask: {value.b: stars}", "mask: {value.b: last4}", "stars value.b"},
 		{"keep: [value.a]", "keep: [value.a, value.b]", "keep value.b"},
+		{"keep: [value.a]", "keep: [value.a], mask: {value.b: last4}", "last4 value.b"},
+		{"keep: [value.a, value.b]", "keep: [value.a], mask: {value.b: last4}", ""},
 		{"keep: [value.a]", "omit: [value.b]", "omit the rest"},
 	} {
 		if got := LiftedRule(settings(c.was), settings(c.is)); !strings.Contains(got, c.lifted) || (got == "") != (c.lifted == "") {
