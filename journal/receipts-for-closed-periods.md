@@ -58,5 +58,15 @@ It must stay the same through everything that a ledger may rightly do, or rule 1
 
 Receipts of the first form are compared by their first digest. A sound ledger that is restored from before the upgrade, and from before one of its tables, may therefore need the id.
 
+## What the checks cost a close
+
+The machine was too crowded to time whole closes, so these are the CPU times that PostgreSQL 15 logged for the added SQL alone, with `log_executor_stats` and no parallel workers.
+
+| Addition | Cost |
+|---|---|
+| The receipt before the commit | One read and one write of control's record, where the write came just after the close. A ledger that catches up pays that for each period, and no longer for each 128 |
+| The sixth sum | 0.3 to 0.4 s for a million hashes. Each change has up to two, which a large ledger works out in the background. A close that reads every row has one for each |
+| [Summing the seals](bugs/a-row-was-set-back-with-its-seal.md) | 0.29, 0.29 and 0.30 s for three million rows, so about a second for ten million, at each close of a large ledger |
+
 **Limits.** The sums add up 64-bit hashes, as the stores' audit does. They show an edit, and would not stop somebody who searches for a collision.
 A cluster that has lost its record has lost the columns too, so a column that is newer than the database's backup is then unchecked for the periods in that backup.

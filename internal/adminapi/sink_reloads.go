@@ -23,6 +23,11 @@ type SinkReload struct {
 	Follows timestamp.TS `json:"follows,omitempty"`
 	// Fingerprint is, with At, that of the secret by which the rules hash, if they do.
 	Fingerprint string `json:"fingerprint,omitempty"`
+	// Replaces has, with At, the rules that the table had before, if that has been recorded.
+	Replaces *string `json:"replaces,omitempty"`
+	// FirstCreated and LastCreated say, with At, when the ledger's partitions were created. They tell it from others of its name.
+	FirstCreated timestamp.TS `json:"first_created,omitempty"`
+	LastCreated  timestamp.TS `json:"last_created,omitempty"`
 }
 
 // A SinkLedgerID is what a ledger shares with its backups, its copies and its splits, and with no other of its name.
@@ -42,7 +47,10 @@ func (id *SinkLedgerID) Encode() *pb.SinkLedgerID {
 
 // SinkReloadOf undoes Encode.
 func SinkReloadOf(o *pb.SinkReload) SinkReload {
-	return SinkReload{timestamp.TS(o.Ordered), o.Table, o.Prefix, o.Rules, o.Retire, timestamp.TS(o.At), o.FinishedBy, timestamp.TS(o.Follows), o.Fingerprint}
+	return SinkReload{
+		timestamp.TS(o.Ordered), o.Table, o.Prefix, o.Rules, o.Retire, timestamp.TS(o.At), o.FinishedBy, timestamp.TS(o.Follows), o.Fingerprint,
+		o.Replaces, timestamp.TS(o.FirstCreated), timestamp.TS(o.LastCreated),
+	}
 }
 
 // Encode returns the order as nodes take it.
@@ -50,5 +58,6 @@ func (o SinkReload) Encode() *pb.SinkReload {
 	return &pb.SinkReload{
 		Ordered: uint64(o.Ordered), Table: o.Table, Prefix: o.Prefix, Rules: o.Rules, Retire: o.Retire,
 		At: uint64(o.At), FinishedBy: o.FinishedBy, Follows: uint64(o.Follows), Fingerprint: o.Fingerprint,
+		Replaces: o.Replaces, FirstCreated: uint64(o.FirstCreated), LastCreated: uint64(o.LastCreated),
 	}
 }

@@ -59,7 +59,7 @@ func (s backupService) BeginRestore(ctx context.Context, req *pb.RestoreRecord) 
 		case r.Standby != nil && req.Standby == nil:
 			return status.Error(codes.Aborted, "this cluster is a standby: to have it serve, run `rangefeed promote`")
 		case r.Standby == nil && req.Standby != nil, r.Parent.Cluster != req.Parent.Cluster || r.Parent.Ts != req.Parent.Ts || r.At != req.At:
-			return status.Errorf(codes.Aborted, "this cluster has begun another restore, of backup %d of cluster %d to %d: finish that one, or %s",
+			return status.Errorf(codes.Aborted, "this cluster has begun another restore, of backup %d of cluster %d to %d: finish that one, by the same command without --at and --backup, or %s",
 				r.Parent.Ts, r.Parent.Cluster, r.At, newClusterAdvice)
 		case r.Plan != req.Plan: // Other files now make up the same log.
 			r.Plan, r.ReplayedFiles = req.Plan, 0

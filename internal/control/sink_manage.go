@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/control/sinks"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -32,6 +33,9 @@ func (s service) AttendSink(ctx context.Context, req *pb.AttendSinkRequest) (*pb
 				sinks.Define(r, s.sinks.Local(), req, now)
 			}
 		})
+	}
+	for i := 0; i < len(req.Reloads) && s.node.Version.Active() < version.Fifth; i++ {
+		req.Reloads[i].Replaces, req.Reloads[i].FirstCreated, req.Reloads[i].LastCreated = nil, 0, 0
 	}
 	if len(req.Reloads) > 0 && err == nil && !s.hasPassedOnSinks() {
 		err = s.updateSinkRecords(ctx, func(r *pb.SinkRecords) { sinks.NoteReloads(r, s.sinks.Local(), req) })

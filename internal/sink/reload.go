@@ -107,9 +107,8 @@ func (j *job) activate(p Progress) (err error) {
 			a.was, err = j.earlierRules(p, t, a.Was)
 		}
 		if s := p.Sweeps[t.Name]; s.Order == a.Order && err == nil {
-			if a.through, a.rows = s.Through, s.Rows; s.Sealed {
-				a.through, err = j.needs.Tables.Secret.OpenKey(s.Through)
-			}
+			a.rows = s.Rows
+			a.through, err = p.SweptThrough(j.needs.Tables, t.Name)
 		}
 		if err != nil {
 			return Fatal(err)

@@ -29,6 +29,9 @@ type Reload struct {
 	Loss client.Timestamp `json:"loss,omitempty"`
 	// At is when the order takes effect. No checkpoint above it has been stored without the order. See dateOf.
 	At client.Timestamp `json:"at"`
+	// FirstCreated and LastCreated bound the OrdersFrom of a ledger's partitions.
+	FirstCreated client.Timestamp `json:"first_created,omitempty"`
+	LastCreated  client.Timestamp `json:"last_created,omitempty"`
 	// Fenced is a time by which no instance without the order could write any more. It is only for Needs.KeyOrder.
 	Fenced client.Timestamp `json:"fenced,omitempty"`
 }
@@ -52,6 +55,18 @@ type Sweep struct {
 func (p Progress) Reloading(table string) bool {
 	r, s := p.Reloads[table], p.Sweeps[table]
 	return r.Order != 0 && !r.Retires && (s.Order != r.Order || !s.Done) && p.has(table)
+}
+
+// SweptThrough returns the last key that this partition's sweep has passed for a table's last order, or nil.
+func (p Progress) SweptThrough(set *tables.Set, table string) ([]byte, error) {
+	switch s := p.Sweeps[table]; {
+	case s.Order != p.Reloads[table].Order:
+		return nil, nil
+	case s.Sealed:
+		return set.Secret.OpenKey(s.Through)
+	default:
+		return s.Through, nil
+	}
 }
 
 // ReloadsAny is Reloading for any table.
@@ -101,7 +116,7 @@ type reloadOrders []client.SinkReload
 // untaken returns those of a table that p has yet to take.
 func (all reloadOrders) untaken(p Progress, table string) reloadOrders {
 	return slices.DeleteFunc(slices.Clone(all), func(o client.SinkReload) bool {
-		return o.Table != table || o.Ordered <= max(p.Reloads[table].Order, p.OrdersFrom) || p.HasRetired(table)
+		return o.Table != table || o.Ordered <= p.Reloads[table].Order || !o.Encode().IsFor(uint64(p.OrdersFrom)) || p.HasRetired(table)
 	})
 }
 
@@ -173,12 +188,17 @@ func (pl planning) next(t *tables.Table, untaken reloadOrders) (_ Reload, obstac
 	}
 	o, ordered := untaken.next()
 	was, is := p.Tables[t.Name], pl.needs.Schema.Tables[t.Name]
+	first := slices.IndexFunc(untaken, func(o client.SinkReload) bool { return o.At != 0 && o.Rules != nil })
+	const newerTable = "this destination has been set back to before it had the table %s, whose rules have changed since; nothing has been changed: " +
+		"restore a later backup, or start the sink with the rules that the table had at first"
 	switch {
 	case !ordered:
 		return Reload{}, "", nil
-	case was == "" && slices.ContainsFunc(untaken, func(o client.SinkReload) bool { return o.At != 0 && o.Rules != nil && *o.Rules == tables.RulesOf(is) }):
-		return Reload{}, "", fmt.Errorf("this destination has been set back to before it had the table %s, whose rules have changed since; nothing has been changed: "+
-			"restore a later backup, or start the sink with the rules that the table had at first", t.Name)
+	case was == "" && first >= 0 && untaken[first].Replaces != nil && *untaken[first].Replaces != tables.RulesOf(is):
+		return Reload{}, "", fmt.Errorf(newerTable+", which are [%s]", t.Name, *untaken[first].Replaces)
+	case was == "" && first >= 0 && untaken[first].Replaces == nil && // Before cluster version 5.
+		slices.ContainsFunc(untaken, func(o client.SinkReload) bool { return o.At != 0 && o.Rules != nil && *o.Rules == tables.RulesOf(is) }):
+		return Reload{}, "", fmt.Errorf(newerTable, t.Name)
 	case was == "":
 		return Reload{}, "it has yet to load the table", nil
 	}
@@ -201,7 +221,10 @@ func (pl planning) next(t *tables.Table, untaken reloadOrders) (_ Reload, obstac
 	case obstacle == "" && o.Fingerprint != "" && o.Fingerprint != pl.needs.Tables.Secret.Fingerprint():
 		return r, "", tables.ErrOtherSecret
 	case obstacle == "":
-		r.At = pl.dateOf(o, r)
+		if r.At = pl.dateOf(o, r); pl.needs.EveryVersion {
+			byAge := func(a, b Progress) int { return cmp.Compare(a.OrdersFrom, b.OrdersFrom) }
+			r.FirstCreated, r.LastCreated = slices.MinFunc(pl.partitions, byAge).OrdersFrom, max(slices.MaxFunc(pl.partitions, byAge).OrdersFrom, 1)
+		}
 		return r, "", nil
 	case r.Was != "" && o.At != 0:
 		return r, "", fmt.Errorf("this destination has been set back to before the table %s was reloaded or retired at %s, and must repeat that for its bills to be the same, but %s; "+

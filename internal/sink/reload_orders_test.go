@@ -2,6 +2,7 @@ package sink
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -19,6 +20,30 @@ func TestADestinationFromBeforeAForgottenOrderIsRefused(t *testing.T) {
 		p.Reloads, p.Sweeps = map[string]Reload{"test": {Order: c.taken}}, map[string]Sweep{"test": {Order: c.taken, Done: true}}
 		if _, err := (planning{job: j, orders: orders, partitions: []Progress{p}}).due(); (err != nil) != c.refused {
 			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestADatedOrderBindsOnlyItsOwnLedgerAndNamesTheRulesThatItReplaced(t *testing.T) {
+	j := newJob(testConfig(), new(memory).Needs())
+	j.cfg.Until = new(client.Timestamp(55))
+	const filter = "where value.n > 1"
+	for name, c := range map[string]struct {
+		created client.Timestamp
+		first   string
+		want    string
+	}{
+		"a filter that was undone": {20, "", "<nil>"},
+		"other rules at first":     {30, "omit value.phone", "had at first, which are [omit value.phone]"},
+		"an earlier namesake":      {10, "omit value.phone", "<nil>"},
+		"a later namesake":         {40, "omit value.phone", "<nil>"},
+	} {
+		orders := reloadOrders{
+			{Ordered: 50, Table: "test", At: 60, Rules: new(filter), Replaces: &c.first, FirstCreated: 20, LastCreated: 30},
+			{Ordered: 70, Table: "test", At: 80, Rules: new(""), Replaces: new(filter), FirstCreated: 20, LastCreated: 30},
+		}
+		if _, err := (planning{job: j, orders: orders, partitions: []Progress{{OrdersFrom: c.created}}}).due(); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

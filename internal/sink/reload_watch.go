@@ -211,8 +211,9 @@ func (w *reloadWatch) checkLeft(p Progress) error {
 func SecureReloads(ctx context.Context, feed Feed, cfg Config, s Schema) error {
 	var dated []client.SinkReload
 	for table, r := range s.Reloads {
-		o := client.SinkReload{Ordered: r.Order, Table: table, Prefix: []byte(r.Prefix), Retire: r.Retires, At: r.At}
+		o := client.SinkReload{Ordered: r.Order, Table: table, Prefix: []byte(r.Prefix), Retire: r.Retires, At: r.At, FirstCreated: r.FirstCreated, LastCreated: r.LastCreated}
 		if r.Was != "" {
+			o.Replaces = new(tables.RulesOf(r.Was))
 			if o.Rules = new(tables.RulesOf(s.Tables[table])); tables.HasHashes(s.Tables[table]) {
 				o.Fingerprint = s.Fingerprint
 			}

@@ -1643,7 +1643,12 @@ type SinkReload struct {
 	// The ordered of the table's last earlier order that had an at, if control has forgotten that one.
 	Follows uint64 `protobuf:"varint,8,opt,name=follows,proto3" json:"follows,omitempty"`
 	// With at, that of the secret by which the rules hash, if they do.
-	Fingerprint   string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The rest comes with at, from cluster version 5 on. The rules that the table had before.
+	Replaces *string `protobuf:"bytes,10,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
+	// When the first and the last of the ledger's partitions were created. The order is for no other ledger of the name.
+	FirstCreated  uint64 `protobuf:"varint,11,opt,name=first_created,json=firstCreated,proto3" json:"first_created,omitempty"`
+	LastCreated   uint64 `protobuf:"varint,12,opt,name=last_created,json=lastCreated,proto3" json:"last_created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,6 +1744,27 @@ func (x *SinkReload) GetFingerprint() string {
 		return x.Fingerprint
 	}
 	return ""
+}
+
+func (x *SinkReload) GetReplaces() string {
+	if x != nil && x.Replaces != nil {
+		return *x.Replaces
+	}
+	return ""
+}
+
+func (x *SinkReload) GetFirstCreated() uint64 {
+	if x != nil {
+		return x.FirstCreated
+	}
+	return 0
+}
+
+func (x *SinkReload) GetLastCreated() uint64 {
+	if x != nil {
+		return x.LastCreated
+	}
+	return 0
 }
 
 // A SinkDefinition is for people to read. It has no password or key.
@@ -2774,7 +2800,7 @@ const file_sink_proto_rawDesc = "" +
 	"\adefined\x18\a \x01(\x04R\adefined\x122\n" +
 	"\areloads\x18\x14 \x03(\v2\x18.rangefeed.v1.SinkReloadR\areloads\x12\x1f\n" +
 	"\vorders_from\x18\x15 \x01(\x04R\n" +
-	"ordersFrom\"\xfe\x01\n" +
+	"ordersFrom\"\xf4\x02\n" +
 	"\n" +
 	"SinkReload\x12\x18\n" +
 	"\aordered\x18\x01 \x01(\x04R\aordered\x12\x14\n" +
@@ -2786,8 +2812,13 @@ const file_sink_proto_rawDesc = "" +
 	"\vfinished_by\x18\a \x03(\rR\n" +
 	"finishedBy\x12\x18\n" +
 	"\afollows\x18\b \x01(\x04R\afollows\x12 \n" +
-	"\vfingerprint\x18\t \x01(\tR\vfingerprintB\b\n" +
-	"\x06_rules\"\xaa\x02\n" +
+	"\vfingerprint\x18\t \x01(\tR\vfingerprint\x12\x1f\n" +
+	"\breplaces\x18\n" +
+	" \x01(\tH\x01R\breplaces\x88\x01\x01\x12#\n" +
+	"\rfirst_created\x18\v \x01(\x04R\ffirstCreated\x12!\n" +
+	"\flast_created\x18\f \x01(\x04R\vlastCreatedB\b\n" +
+	"\x06_rulesB\v\n" +
+	"\t_replaces\"\xaa\x02\n" +
 	"\x0eSinkDefinition\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\tR\bsettings\x12@\n" +
 	"\x06tables\x18\x02 \x03(\v2(.rangefeed.v1.SinkDefinition.TablesEntryR\x06tables\x12C\n" +

@@ -84,13 +84,18 @@ func (o *SinkReload) Covers(earlier *SinkReload) bool {
 	return o.Retire || len(o.Prefix) == 0 && (o.Rules != nil || earlier.Rules == nil)
 }
 
+// IsFor reports whether o is for the destination that has a partition which was created then, as far as that has been recorded.
+func (o *SinkReload) IsFor(created uint64) bool {
+	return o.Ordered > created && (o.LastCreated == 0 || o.FirstCreated <= created && created <= o.LastCreated)
+}
+
 func (o *SinkReload) check() error {
 	switch {
 	case o.GetTable() == "":
 		return errors.New("an order to reload must name a table")
 	case len(o.Prefix) > 0 && (o.Rules != nil || o.Retire), o.Rules != nil && o.Retire:
 		return errors.New("an order has at most one of a prefix, rules and a retirement")
-	case proto.Size(o) > maxSinkReloadBytes:
+	case proto.Size(o)-len(o.GetReplaces()) > maxSinkReloadBytes, len(o.GetReplaces()) > maxSinkReloadBytes:
 		return fmt.Errorf("an order to reload has at most %d KiB", maxSinkReloadBytes>>10)
 	}
 	return nil

@@ -27,7 +27,7 @@ func Reloads(r *pb.SinkRecords, consumer string) []*pb.SinkReload {
 
 // presentReloads leaves out those of an earlier destination under the sink's name.
 func presentReloads(s *pb.SinkRecord) []*pb.SinkReload {
-	return slices.DeleteFunc(slices.Clone(s.GetReloads()), func(o *pb.SinkReload) bool { return o.Ordered <= s.OrdersFrom })
+	return slices.DeleteFunc(slices.Clone(s.GetReloads()), func(o *pb.SinkReload) bool { return !o.IsFor(s.OrdersFrom) })
 }
 
 // orderReload takes an admin's order.
@@ -51,9 +51,9 @@ func orderReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.
 	return addReload(r, reports, name, order)
 }
 
-// addReload makes room by forgetting the orders of deleted sinks, and then some of this sink's.
+// addReload replaces any order of the same time. It makes room by forgetting the orders of deleted sinks, and then some of this sink's.
 func addReload(r *pb.SinkRecords, reports *pb.SinksRecord, name string, o *pb.SinkReload) error {
-	own := append(slices.Clone(Reloads(r, name)), o)
+	own := append(slices.DeleteFunc(slices.Clone(Reloads(r, name)), func(same *pb.SinkReload) bool { return same.Ordered == o.Ordered }), o)
 	slices.SortFunc(own, func(a, b *pb.SinkReload) int { return cmp.Compare(a.Ordered, b.Ordered) })
 	size := func(orders []*pb.SinkReload) int { return proto.Size(&pb.SinkRecord{Reloads: orders}) }
 	var living, deleted int
@@ -120,9 +120,13 @@ func NoteReloads(r *pb.SinkRecords, reports *pb.SinksRecord, req *pb.AttendSinkR
 	}
 	for _, said := range req.Reloads {
 		isSame := func(o *pb.SinkReload) bool { return o.Ordered == said.Ordered }
-		if said.At != 0 && !slices.ContainsFunc(Reloads(r, req.Run.Name), isSame) {
+		if all := Reloads(r, req.Run.Name); said.At != 0 && !slices.ContainsFunc(all, func(o *pb.SinkReload) bool { return isSame(o) && (o.At != 0 || said.Replaces == nil) }) {
 			order := &pb.SinkReload{Ordered: said.Ordered, Table: said.Table, Prefix: said.Prefix, Rules: said.Rules, Retire: said.Retire}
-			_ = addReload(r, reports, req.Run.Name, order) // The sink sees that it is missing.
+			if i := slices.IndexFunc(all, isSame); i >= 0 {
+				order = proto.CloneOf(all[i])
+			}
+			order.Replaces = said.Replaces
+			_ = addReload(r, reports, req.Run.Name, order) // The sink sees that it is missing. One that is there then lacks only what it replaces.
 		}
 		edit(r, req.Run.Name, func(s *pb.SinkRecord) {
 			if i := slices.IndexFunc(s.Reloads, isSame); i >= 0 {
@@ -130,6 +134,7 @@ func NoteReloads(r *pb.SinkRecords, reports *pb.SinksRecord, req *pb.AttendSinkR
 				all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.FinishedBy, said.FinishedBy))))
 				if o.FinishedBy = all[:min(len(all), maxFinishers)]; o.At == 0 {
 					o.At, o.Fingerprint = said.At, fmt.Sprintf("%.16s", said.Fingerprint)
+					o.FirstCreated, o.LastCreated = said.FirstCreated, said.LastCreated
 				}
 			}
 		})

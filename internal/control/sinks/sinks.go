@@ -92,7 +92,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return pb.ErrRecordsLost
 	}
 	// A sink that a supervisor restarts knows nothing of the error that ended
-	// it, so the last error stays until there is another.
+	// it, so the last error stays until there is another, or ForgetOldError drops it.
 	entry := &pb.SinkEntry{Report: proto.CloneOf(report), Heard: uint64(now), ErrorAt: old.GetErrorAt(), DeadLetterAt: old.GetDeadLetterAt()}
 	entry.WayFor, entry.WayUntil = old.GetWayFor(), old.GetWayUntil()
 	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), last.GetError()
@@ -338,4 +338,11 @@ func familySize(r *pb.SinksRecord, name string) int {
 	first, _ := search(r, family+".")
 	end, _ := search(r, family+"/") // The character after the dot.
 	return end - first
+}
+
+// ForgetOldError drops the error of a sink that runs, if it is from before a time. It may quote a value that has since been erased.
+func ForgetOldError(r *pb.SinksRecord, name string, before timestamp.TS) {
+	if i, found := search(r, name); found && r.Sinks[i].Report.State == pb.SinkRunning && r.Sinks[i].ErrorAt < uint64(before) {
+		r.Sinks[i].Report.Error, r.Sinks[i].ErrorAt = "", 0
+	}
 }

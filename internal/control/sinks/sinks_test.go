@@ -245,3 +245,22 @@ func TestControlRemembersADestinationsLatestOwnerAndDiscard(t *testing.T) {
 		}
 	}
 }
+
+func TestTheErrorOfASinkThatRunsAgainGoesWithTheHistory(t *testing.T) {
+	t.Parallel()
+	r, failed := &pb.SinksRecord{}, timestamp.TS(1<<60)
+	report := func(state, text string, now timestamp.TS) string {
+		if err := Record(r, &pb.SinkReport{Name: "crm", Destination: "here", Process: "p", Sequence: uint64(now), State: state, Error: text}, now); err != nil {
+			t.Fatal(err)
+		}
+		ForgetOldError(r, "crm", now.Add(-time.Hour))
+		return r.Sinks[0].Report.Error
+	}
+	report(pb.SinkFailed, "555 is no date", failed)
+	if report(pb.SinkRunning, "", failed.Add(time.Minute)) == "" || report(pb.SinkStopped, "", failed.Add(2*time.Hour)) == "" {
+		t.Error("the error has gone too soon")
+	}
+	if left := report(pb.SinkRunning, "", failed.Add(3*time.Hour)); left != "" {
+		t.Errorf("control still has %q", left)
+	}
+}

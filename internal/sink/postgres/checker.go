@@ -66,6 +66,9 @@ func (d *Destination) Check(ctx context.Context, cfg sink.Config, checkpoint cli
 	return err
 }
 
+// checkingLock marks each session of onOwnConnection before it locks any table, so that an edit can end it.
+const checkingLock = "checking"
+
 // onOwnConnection gives a job the destination as its tables are named now.
 func (d *Destination) onOwnConnection(ctx context.Context, job func(named *Destination, conn *pgx.Conn) error) error {
 	conn, err := d.connectToCheck(ctx)
@@ -73,6 +76,9 @@ func (d *Destination) onOwnConnection(ctx context.Context, job func(named *Desti
 		return classify(err)
 	}
 	defer conn.Close(ctx)
+	if _, err := conn.Exec(ctx, `SELECT pg_advisory_lock_shared($1)`, d.lockOf(checkingLock)); err != nil {
+		return classify(err)
+	}
 	named, err := d.asNamedNow(ctx, conn)
 	if err != nil {
 		return classify(err)

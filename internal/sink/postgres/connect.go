@@ -131,7 +131,8 @@ func (d *Destination) connect(ctx context.Context) (*pgx.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, cfg.ConnectTimeout)
 		defer cancel()
 		// A pooler would refuse these among the parameters. The names of types are compared with those that format_type gives.
-		if err := c.Exec(ctx, `SET `+writingSetting+` = on; SET `+witnessSetting+` = on; SET quote_all_identifiers = off`).Close(); err != nil {
+		// A standby that is about to be promoted refuses every query at the level serializable.
+		if err := c.Exec(ctx, `SET `+writingSetting+` = on; SET `+witnessSetting+` = on; SET quote_all_identifiers = off; SET default_transaction_isolation = 'read committed'`).Close(); err != nil {
 			return err
 		}
 		results, err := c.Exec(ctx, `SELECT pg_backend_pid(), extract(epoch FROM pg_postmaster_start_time())`).ReadAll()

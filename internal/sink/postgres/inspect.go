@@ -42,7 +42,7 @@ func (w *writer) inspect(ctx context.Context) error {
 	if encoding := w.conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
 		return sink.Fatal(fmt.Errorf("the database's encoding is %s, which cannot hold every key and value; create one with ENCODING 'UTF8'", encoding))
 	}
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		found, err := readColumns(ctx, w.conn, r.name)
 		if err != nil {
 			return err
@@ -112,7 +112,7 @@ const collationsSQL = `SELECT format('table %s compares keys by the collation %I
 // checkCollations comes before a commit, since one may have been changed under the running sink.
 func (w *writer) checkCollations(ctx context.Context) error {
 	var names []string
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		names = append(names, r.String())
 	}
 	var objection string
@@ -129,7 +129,7 @@ func (w *writer) checkCollations(ctx context.Context) error {
 // or a foreign key to a table of the user's. Those refuse a row with its key.
 func (w *writer) checkConstraints(ctx context.Context) error {
 	var all, rowTables []string
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		found, err := exists(ctx, w.conn, r.name)
 		if err != nil {
 			return err
@@ -217,7 +217,7 @@ func (w *writer) checkUnused(ctx context.Context, r relation) error {
 
 // checkPartitionUnused is for a partition without progress, which must have no rows either.
 func (w *writer) checkPartitionUnused(ctx context.Context) error {
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		if w.known().Tables[r.of.Name] == "" { // The migration makes sure that it is empty.
 			continue
 		}
@@ -271,7 +271,7 @@ func (w *writer) checkDeferred(ctx context.Context, letters []sink.DeadLetter) e
 // key of one of the sink's tables. For other rules, PostgreSQL's detail must do.
 func (w *writer) violators(ctx context.Context, violation *pgconn.PgError) ([]string, error) {
 	var all []string
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		all = append(all, r.String())
 	}
 	// A foreign key is reported under the table that has it, whichever side has changed.

@@ -148,7 +148,7 @@ func (d *Destination) takeLane(ctx context.Context, conn *pgx.Conn, t *table, in
 
 // interruptLanes comes before an edit, which would otherwise wait behind a census or a paused copy, and all readers behind it.
 func (d *Destination) interruptLanes(ctx context.Context, conn *pgx.Conn, lanes uint32) error {
-	var locks []int64
+	locks := []int64{d.lockOf(checkingLock)} // The sessions of earlier releases have only their lanes' locks.
 	for _, t := range d.tables {
 		for index := range lanes {
 			locks = append(locks, d.laneLock(t, index))

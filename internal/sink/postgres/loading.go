@@ -205,7 +205,7 @@ func (w *writer) planHiding(ctx context.Context, t *table) ([]string, error) {
 
 // hideUnloaded is a step of a migration.
 func (w *writer) hideUnloaded(ctx context.Context) error {
-	for _, t := range w.d.tables {
+	for _, t := range w.tables() {
 		if !w.isExposed(t) {
 			continue
 		}

@@ -22,7 +22,7 @@ func (w *writer) preflight(ctx context.Context) error {
 	if err := w.checkWidths(); err != nil {
 		return err
 	}
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		if err := w.checkHideable(ctx, r); err != nil {
 			return err
 		}
@@ -75,7 +75,7 @@ func (w *writer) checkFillable(ctx context.Context) error {
 	if err := w.conn.QueryRow(ctx, `SELECT pg_try_advisory_xact_lock($1)`, w.d.lockOf(w.session.Slot())).Scan(&vacant); vacant || err != nil {
 		return err
 	}
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		if w.known().Tables[r.of.Name] == "" || len(r.of.ChangedSince(w.known().Columns)) == 0 {
 			continue
 		}

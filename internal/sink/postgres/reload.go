@@ -38,10 +38,30 @@ func (w *writer) dueReloads() (map[string]sink.Reload, error) {
 
 // KeysBetween implements sink.Reconciler.
 func (w *writer) KeysBetween(ctx context.Context, of *tables.Table, after, through []byte, visit func(key []byte)) error {
+	return w.untimed(ctx, func() error { return w.keysBetween(ctx, w.d.tables[of.Position], after, through, visit) })
+}
+
+// untimed does a step of a reload after all that has been written. That may search the whole history, which no smaller slice would make quicker.
+func (w *writer) untimed(ctx context.Context, step func() error) error {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	t, key := w.d.tables[of.Position], "key"
+	var timeout string
+	err := w.conn.QueryRow(ctx, `SHOW `+timeoutSetting).Scan(&timeout)
+	if err == nil && timeout != "0" {
+		_, err = w.conn.Exec(ctx, limitOnlyLockWaits)
+	}
+	if err == nil {
+		err = step()
+	}
+	if err == nil && timeout != "0" {
+		_, err = w.conn.Exec(ctx, `SET LOCAL `+timeoutSetting+` = `+literal(timeout))
+	}
+	return w.classify(err)
+}
+
+func (w *writer) keysBetween(ctx context.Context, t *table, after, through []byte, visit func(key []byte)) error {
+	key := "key"
 	spans := [][2][]byte{{after, through}}
 	if t.key.sqlType == textType { // The bounds must be texts, and the keys that are none lie elsewhere.
 		key = `key COLLATE "C"`
@@ -62,7 +82,7 @@ func (w *writer) KeysBetween(ctx context.Context, of *tables.Table, after, throu
 		var stored []byte
 		rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key FROM %s WHERE %s`, t.rows, within), pgx.QueryExecModeDescribeExec)
 		if _, err := pgx.ForEachRow(rows, []any{&stored}, func() error { visit(t.decodeKey(stored)); return nil }); err != nil {
-			return w.classify(err)
+			return err
 		}
 	}
 	return nil
@@ -78,10 +98,7 @@ func textAtMost(key []byte) []byte {
 
 // Reconcile implements sink.Reconciler.
 func (w *writer) Reconcile(ctx context.Context, of *tables.Table, asOf client.Timestamp, rows []sink.Expected) error {
-	if err := w.Flush(ctx); err != nil {
-		return err
-	}
-	return w.classify(w.reconcile(ctx, w.d.tables[of.Position], asOf, rows))
+	return w.untimed(ctx, func() error { return w.reconcile(ctx, w.d.tables[of.Position], asOf, rows) })
 }
 
 func (w *writer) reconcile(ctx context.Context, t *table, asOf client.Timestamp, rows []sink.Expected) error {
@@ -285,6 +302,30 @@ func (w *writer) mend(ctx context.Context, t *table, mends []entry) error {
 	w.mark(mends)
 	w.uncommitted += int64(len(mends))
 	return err
+}
+
+// reloadMends reports whether the reload that is under way will put back every row that a table lacks, as far as its marks and its files show.
+// Otherwise a history would take changes with no previous value.
+func (w *writer) reloadMends(ctx context.Context, t *table) (bool, error) {
+	if !w.stored.Reloading(t.Name) || !w.d.cfg.History {
+		return w.stored.Reloading(t.Name), nil
+	}
+	reload, m := w.stored.Reloads[t.Name], w.storedMarks[t.Name]
+	through, err := w.stored.SweptThrough(w.d.set, t.Name)
+	if err != nil || through == nil && reload.Prefix == "" {
+		return err == nil, err
+	}
+	if passed, err := w.hasPassed(ctx, t); !passed && m.Files != "" || err != nil { // It has been emptied or replaced.
+		return false, err
+	}
+	var ahead []string
+	for mark, key := range map[string][]byte{"put": m.Put, "kept": m.Kept, "deleted": m.Deleted} {
+		if key := t.decodeKey(key); bytes.HasPrefix(key, []byte(reload.Prefix)) && bytes.Compare(key, through) > 0 {
+			ahead = append(ahead, mark)
+		}
+	}
+	lacks, err := w.findLacks(ctx, t, false, ahead...)
+	return !lacks.row && !lacks.laterState, err
 }
 
 // doubtRows makes a table's states errors until the next close, which waits for the reload.

@@ -53,7 +53,7 @@ func (w *writer) hide(ctx context.Context, r relation) error {
 
 // shownTables returns the tables without their hidden columns, and whether there are any.
 func (w *writer) shownTables(ctx context.Context) (shown []*table, hides bool, _ error) {
-	for _, t := range w.d.tables {
+	for _, t := range w.tables() {
 		rest := *t
 		for _, r := range w.d.relationsOf([]*table{t}) {
 			found, err := readColumns(ctx, w.conn, r.name)
@@ -73,7 +73,7 @@ func (w *writer) shownTables(ctx context.Context) (shown []*table, hides bool, _
 // columns, so by removing its older rows VACUUM also has any other standby end the snapshots that are too old.
 func (w *writer) mayReveal(ctx context.Context) (may bool, err error) {
 	var names []string
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		names = append(names, r.String())
 	}
 	err = w.conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM unnest($1::text[]) n JOIN pg_attribute a ON attrelid = to_regclass(n) AND attname = $2
@@ -124,7 +124,7 @@ func sleep(ctx context.Context, d time.Duration) error {
 // reveal gives all hidden columns their names.
 func (w *writer) reveal(ctx context.Context) error {
 	var statements []string
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		found, err := readColumns(ctx, w.conn, r.name)
 		if err != nil {
 			return err

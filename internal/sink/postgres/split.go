@@ -72,7 +72,15 @@ func (w *writer) split(ctx context.Context, divide func([]sink.Progress) ([]sink
 	if err != nil {
 		return err
 	}
-	if w.partitions, err = w.d.beginLooking(ctx, w.conn, w.d.tables); err != nil {
+	if w.partitions, err = w.d.readPartitions(ctx, w.conn); err != nil {
+		return err
+	}
+	for i, p := range w.partitions { // The slowest says which tables are still kept.
+		if i == 0 || p.Progress.Checkpoint < w.stored.Checkpoint {
+			w.stored = p.Progress
+		}
+	}
+	if w.partitions, err = w.d.beginLooking(ctx, w.conn, w.tables()); err != nil {
 		return err
 	}
 	children, err := divide(progressOf(w.partitions))
@@ -88,7 +96,7 @@ func (w *writer) split(ctx context.Context, divide func([]sink.Progress) ([]sink
 		marks[i] = map[string]tableMarks{}
 		maps.Copy(marks[i], w.partitions[i%len(w.partitions)].Marks)
 	}
-	for _, t := range w.d.tables {
+	for _, t := range w.tables() {
 		if err := w.divideMarks(ctx, t, marks); err != nil {
 			return err
 		}

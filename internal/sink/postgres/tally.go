@@ -154,7 +154,12 @@ func (w *writer) checkTallySoon(ctx context.Context, t *table, replaced bool) er
 
 // checkTalliesBehind compares a partition's rows with the marks that were committed with them, while the writer goes on.
 func (d *Destination) checkTalliesBehind(ctx context.Context, conn *pgx.Conn, partition client.Partition, show func(string)) error {
-	for _, t := range d.tables {
+	all, err := d.readPartitions(ctx, conn)
+	own := slices.IndexFunc(all, func(p partitionRow) bool { return p.Index == partition.Index })
+	if own < 0 || err != nil {
+		return err
+	}
+	for _, t := range d.keptTables(all[own].Progress) {
 		err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error {
 			partitions, err := d.beginLooking(ctx, conn, []*table{t})
 			if err = cmp.Or(err, d.takeLane(ctx, conn, t, partition.Index)); err != nil {

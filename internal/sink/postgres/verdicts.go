@@ -34,7 +34,7 @@ const witnessSetting = "rangefeed.sink"
 // findScrutiny is for a transaction that has locked the tables.
 func (w *writer) findScrutiny(ctx context.Context) error {
 	var names []string
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		names = append(names, r.String())
 	}
 	rows, _ := w.conn.Query(ctx, `
@@ -51,7 +51,7 @@ func (w *writer) findScrutiny(ctx context.Context) error {
 		return err
 	}
 	w.scrutiny = make([]scrutiny, len(w.d.tables))
-	for i, r := range w.d.relations() {
+	for i, r := range w.relations() {
 		s := &w.scrutiny[r.of.Position]
 		if r.isHistory() { // That is offered every version as it is.
 			s.changesMeddled = found[i].Meddles

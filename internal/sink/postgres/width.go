@@ -45,7 +45,7 @@ func (r relation) widest() int {
 // checkWidths refuses a new table, or a new or wider column, if the history could then not hold every change. A load
 // would not show that, since only an update has each column twice.
 func (w *writer) checkWidths() error {
-	for _, r := range w.d.relations() {
+	for _, r := range w.relations() {
 		if bytes := r.widest(); r.isHistory() && bytes > maxRowBytes && (w.gainsColumns(r.of) || w.asKnown(r).widest() <= maxRowBytes) {
 			return sink.Fatal(fmt.Errorf("a change in %s has each column twice, and can take %d bytes where PostgreSQL has room for %d; nothing has been changed: "+
 				"take columns of the table %s out of the file, and read their fields from value; 150 columns always fit", r.name, bytes, maxRowBytes, r.of.Name))
