@@ -85,6 +85,7 @@ var gatedFifth = map[string]string{
 	"SinkReport.endpoint":               "control/sink_records.go",
 	"HistoryRequest.Kind.KIND_PREVIOUS": "capture/serve/previous.go",
 	"Claim.quiet_since":                 "capture/serve/renew.go",
+	"ArchiveCarried.all_names_back":     "control/names.go",
 	"Hold.renewed":                      "capture/serve/renew.go",
 	"RangeImage.stretches":              "store/loop.go",
 	"PeerDone.floor":                    "store/loop.go", // It answers an image with stretches.

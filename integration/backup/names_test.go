@@ -103,6 +103,21 @@ func lostNamesAreRefused(s *site) {
 	must(s.t, s.begins("early", true, ""))
 }
 
+func TestASwitchoverDoesNotBringBackTheDoubtOfAnEarlierRestore(t *testing.T) {
+	t.Parallel()
+	p, lost, dir := startPair(t, cluster.Config{}, t.TempDir()), start(t, cluster.Config{}), t.TempDir()
+	lost.begin("backup", "--to", dir).succeeds()
+	lost.Stop()
+	p.primary.begin("restore", "--from", dir).succeeds()
+	p.primary.follow(p.primary.begins("first", false, client.BeginWithSnapshot), 1)
+	p.documented("backup").succeeds()
+	p.documented("sink backup")
+	p.documented("standby").awaitLine("following the log")
+	p.documented("demote --to").succeeds()
+	p.standby.begin("promote").succeeds()
+	must(t, p.standby.begins("second", false, client.BeginWithSnapshot))
+}
+
 func TestALapsedNameIsStillRefusedAfterASwitchover(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Config{}, t.TempDir())

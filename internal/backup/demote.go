@@ -125,7 +125,8 @@ func checkStandby(note *pb.ArchiveStandby, began uint64, now *pb.SurveyResponse)
 	}
 	for _, h := range consumersOf(now.Origin) {
 		if isHeld(h, now) && !isHeld(h, note) {
-			return fmt.Errorf("has the history only from %s, and consumer %q has not come so far: let that catch up, or remove it with `rangefeed consumer delete`",
+			return fmt.Errorf("has the history only from %s, and consumer %q has not come so far: let that catch up, or remove it with `rangefeed consumer delete`. "+
+				"If its keys are quiet and it is done with their last change, move it on with `rangefeed consumer ack`",
 				archive.Moment(horizonFor(h, note)), h.Name)
 		}
 	}

@@ -184,7 +184,7 @@ func (s *standby) seal(ctx context.Context, demotion *pb.ArchiveOrigin, neverPro
 		known := r.Parent
 		if r.Standby.Lossless {
 			known, r.Parent.Lengths, r.Parent.Imports = demotion, demotion.Lengths, demotion.Imports
-			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks(), Deleted: demotion.Carried.GetDeleted()}
+			r.Parent.Lineage, r.Parent.Carried = demotion.Lineage, &pb.ArchiveCarried{Sinks: demotion.Carried.GetSinks(), Deleted: demotion.Carried.GetDeleted(), AllNamesBack: demotion.Carried.GetAllNamesBack()}
 			r.Parent.SinkRecords = demotion.SinkRecords
 		} else if !readAll || r.MayHaveServed() {
 			r.Parent.SinkRecords = r.Parent.SinkRecords.Unawaited()

@@ -73,6 +73,7 @@ func (s backupService) Survey(ctx context.Context, req *pb.SurveyRequest) (*pb.S
 			return nil, unavailable(err)
 		}
 		resp.Origin.Carried = &pb.ArchiveCarried{Sinks: sinks.Carry(reports), Deleted: reports.Deleted, Horizon: holds.Horizon, Spared: holds.Spared, ClusterVersion: resp.ClusterVersion}
+		resp.Origin.Carried.AllNamesBack = s.allNamesBack(holds)
 		resp.Origin.Imports = &pb.ArchiveImports{Until: uint64(now)}
 		if resp.Origin.Imports.Record, err = s.knownImports(ctx); err != nil {
 			return nil, unavailable(err)

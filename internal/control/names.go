@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -84,6 +85,14 @@ func (s *server) doubt() horizon.Doubt {
 		end = max(end, 1)
 	}
 	return horizon.Doubt(end)
+}
+
+// allNamesBack returns the doubt that an operator has ended for all names, or 0. A promoted cluster inherits the doubt, and must inherit that too.
+func (s *server) allNamesBack(r *pb.HorizonRecord) uint64 {
+	if doubt := s.doubt(); s.node.Version.Active() >= version.Fifth && doubt.IsNew(r, pb.RecoveryHold) {
+		return uint64(doubt)
+	}
+	return 0
 }
 
 // describeName answers for one name, or with "" for all.

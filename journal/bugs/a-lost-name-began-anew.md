@@ -6,7 +6,7 @@
 
 **Cause.** A snapshot was taken for a safe beginning, which it is only for an empty copy. And "may have lost names" was read off the cluster's having any ancestor.
 
-**Fix.** Names are in doubt exactly when the sinks' reports are. An unknown name is then refused unless it brings a timestamp, and after a rebuild the refusal gives the one that `recovered-consumers` holds. A name from before the disaster cannot resume by itself. Only a recorded act ends the doubt: deleting the name, deleting `recovered-consumers`, or an acknowledgement.
+**Fix.** Names are in doubt exactly when the sinks' reports are. An unknown name is then refused unless it brings a timestamp, and after a rebuild the refusal gives the one that `recovered-consumers` holds. A name from before the disaster cannot resume by itself. Only a recorded act ends the doubt: deleting the name, deleting `recovered-consumers`, or an acknowledgement. A later switchover passes on the word that all are back, which we had at first forgotten.
 
 | Other ways | Why they lost |
 |---|---|

@@ -480,8 +480,10 @@ type ArchiveCarried struct {
 	Ids     *ArchiveIDs `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
 	Horizon uint64      `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// As in SinksRecord.
-	Deleted       []*SinkReport `protobuf:"bytes,5,rep,name=deleted,proto3" json:"deleted,omitempty"`
-	Spared        *Spared       `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
+	Deleted []*SinkReport `protobuf:"bytes,5,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	// The end of the last disaster, if an operator has said that all consumers are back since. From cluster version 5 on.
+	AllNamesBack  uint64  `protobuf:"varint,230,opt,name=all_names_back,json=allNamesBack,proto3" json:"all_names_back,omitempty"`
+	Spared        *Spared `protobuf:"bytes,183,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *ArchiveCarried) GetDeleted() []*SinkReport {
 		return x.Deleted
 	}
 	return nil
+}
+
+func (x *ArchiveCarried) GetAllNamesBack() uint64 {
+	if x != nil {
+		return x.AllNamesBack
+	}
+	return 0
 }
 
 func (x *ArchiveCarried) GetSpared() *Spared {
@@ -1009,13 +1018,14 @@ const file_archive_proto_rawDesc = "" +
 	"\acarried\x18\x06 \x01(\v2\x1c.rangefeed.v1.ArchiveCarriedR\acarried\x123\n" +
 	"\alengths\x18\x14 \x01(\v2\x19.rangefeed.v1.SinkLengthsR\alengths\x126\n" +
 	"\aimports\x18\x15 \x01(\v2\x1c.rangefeed.v1.ArchiveImportsR\aimports\x12C\n" +
-	"\fsink_records\x18\x16 \x01(\v2 .rangefeed.v1.CarriedSinkRecordsR\vsinkRecords\"\x91\x02\n" +
+	"\fsink_records\x18\x16 \x01(\v2 .rangefeed.v1.CarriedSinkRecordsR\vsinkRecords\"\xb8\x02\n" +
 	"\x0eArchiveCarried\x12'\n" +
 	"\x0fcluster_version\x18\x15 \x01(\rR\x0eclusterVersion\x12-\n" +
 	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\x12*\n" +
 	"\x03ids\x18\x04 \x01(\v2\x18.rangefeed.v1.ArchiveIDsR\x03ids\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x122\n" +
-	"\adeleted\x18\x05 \x03(\v2\x18.rangefeed.v1.SinkReportR\adeleted\x12-\n" +
+	"\adeleted\x18\x05 \x03(\v2\x18.rangefeed.v1.SinkReportR\adeleted\x12%\n" +
+	"\x0eall_names_back\x18\xe6\x01 \x01(\x04R\fallNamesBack\x12-\n" +
 	"\x06spared\x18\xb7\x01 \x01(\v2\x14.rangefeed.v1.SparedR\x06spared\"i\n" +
 	"\n" +
 	"ArchiveIDs\x12\x12\n" +

@@ -544,8 +544,10 @@ type GroupRecord struct {
 	// When the last report was recorded.
 	Heard uint64 `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
 	// So many workers have come back after being dropped, while the group's checkpoint stood at stuck_at. From cluster version 5 on.
-	Returns       uint32 `protobuf:"varint,5,opt,name=returns,proto3" json:"returns,omitempty"`
-	StuckAt       uint64 `protobuf:"varint,6,opt,name=stuck_at,json=stuckAt,proto3" json:"stuck_at,omitempty"`
+	Returns uint32 `protobuf:"varint,5,opt,name=returns,proto3" json:"returns,omitempty"`
+	StuckAt uint64 `protobuf:"varint,6,opt,name=stuck_at,json=stuckAt,proto3" json:"stuck_at,omitempty"`
+	// The group's epoch at the last of those returns. A worker whose own is no later was away at the same time, and does not count.
+	ReturnedIn    uint64 `protobuf:"varint,7,opt,name=returned_in,json=returnedIn,proto3" json:"returned_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,13 @@ func (x *GroupRecord) GetReturns() uint32 {
 func (x *GroupRecord) GetStuckAt() uint64 {
 	if x != nil {
 		return x.StuckAt
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetReturnedIn() uint64 {
+	if x != nil {
+		return x.ReturnedIn
 	}
 	return 0
 }
@@ -877,14 +886,16 @@ const file_group_proto_rawDesc = "" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x17\n" +
 	"\atoo_old\x18\x03 \x01(\x04R\x06tooOld\x12\x1c\n" +
 	"\tdeletions\x18\x04 \x01(\x04R\tdeletions\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\bR\adeleted\"\xef\x02\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\"\x90\x03\n" +
 	"\vGroupRecord\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .rangefeed.v1.GroupRecord.WorkerR\aworkers\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x04R\x04done\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\x04R\x05heard\x12\x18\n" +
 	"\areturns\x18\x05 \x01(\rR\areturns\x12\x19\n" +
-	"\bstuck_at\x18\x06 \x01(\x04R\astuckAt\x1a\xae\x01\n" +
+	"\bstuck_at\x18\x06 \x01(\x04R\astuckAt\x12\x1f\n" +
+	"\vreturned_in\x18\a \x01(\x04R\n" +
+	"returnedIn\x1a\xae\x01\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -14,13 +14,15 @@ const (
 	// A feed looks so many times within what is left of its consumer's hold, but keeps its rests within these limits.
 	renewalLooks                   = 8
 	minRenewalRest, maxRenewalRest = 250 * time.Millisecond, 10 * time.Minute
+	// firstRenewalRest is shorter, since a proxy may cut each connection before long.
+	firstRenewalRest = 30 * time.Second
 )
 
 // renewHold keeps the hold from lapsing while the reader's keys are quiet. A loop over changes can acknowledge only the
 // checkpoint before its last change, and no library can tell whether the program is done with that change.
 func (f *feed) renewHold(ctx context.Context) {
-	for left := f.req.holdLeft; ; {
-		rest := min(max(left/renewalLooks, minRenewalRest), maxRenewalRest)
+	for left, longest := f.req.holdLeft, firstRenewalRest; ; longest = maxRenewalRest {
+		rest := min(max(left/renewalLooks, minRenewalRest), longest)
 		if left <= 0 { // Only an acknowledgement can revive it.
 			rest = maxRenewalRest
 		}

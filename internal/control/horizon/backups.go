@@ -34,11 +34,12 @@ func Inherit(r *pb.HorizonRecord, parent *pb.ArchiveOrigin, lossless bool) {
 		return
 	}
 	r.Inherited = true
+	Doubt(parent.Carried.GetAllNamesBack()).End(r, pb.RecoveryHold) // If this cluster has had a disaster of its own, that says nothing.
 	RaiseEach(r, horizons.Flat(timestamp.TS(parent.Ts)))
 	r.Holds = slices.DeleteFunc(r.Holds, func(h *pb.Hold) bool { return !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) })
 	for _, h := range parent.Consumers {
 		if i, found := search(r, h.Name); !found && len(r.Holds) < MaxHolds && (lossless || h.Expires >= parent.Ts) && !strings.HasPrefix(h.Name, pb.BackupHoldPrefix) {
-			hold := &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Place: h.Place, PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan, Keys: h.Keys}
+			hold := &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Place: h.Place, PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan, Keys: h.Keys, Renewed: h.Renewed}
 			if !lossless && h.Owner == pb.SinkOwner && max(h.HeldFrom(), wholeFrom(r, h.Keys)) >= r.Horizon {
 				hold.Keys = nil // It may have got more tables since. Its next feed names its keys again.
 			}

@@ -205,11 +205,11 @@ func NoteReturn(r *pb.HorizonRecord, req *pb.ReportToGroupRequest) {
 	if h.GetGroup() == nil || h.Admit(req.Owner) != nil || report.CrewSize > 0 || report.Epoch == 0 || report.Leave {
 		return
 	}
-	if g := (group{h, h.Group}); g.find(report) == nil && len(g.Workers) < maxWorkers {
+	if g := (group{h, h.Group}); g.find(report) == nil && report.Epoch > g.ReturnedIn && len(g.Workers) < maxWorkers {
 		if !g.isStuck() {
 			g.StuckAt, g.Returns = h.Ts, 0
 		}
-		g.Returns++
+		g.Returns, g.ReturnedIn = g.Returns+1, g.Epoch
 	}
 }
 

@@ -336,7 +336,7 @@ func (p Policy) List(r *pb.HorizonRecord, name string) []*pb.Hold {
 		if name == "" || h.Name == name {
 			holds = append(holds, &pb.Hold{
 				Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Restarted: h.Restarted,
-				Expires: uint64(p.lapses(r, h)), PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan, Keys: h.Keys,
+				Expires: uint64(p.lapses(r, h)), PartialThrough: h.PartialThrough, SnapshotBegan: h.SnapshotBegan, Keys: h.Keys, Renewed: h.Renewed,
 			})
 		}
 	}

@@ -48,3 +48,25 @@ func TestAGroupGetsPastAChangeThatSilencesEachOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOutageOfManyWorkersDoesNotSlowTheNextTakeover(t *testing.T) {
+	r, now := &pb.HorizonRecord{}, hour(100)
+	epochs := map[uint64]uint64{}
+	report := func(seconds int, workers ...uint64) {
+		for until := now.Add(time.Duration(seconds) * time.Second); now < until; now = now.Add(pb.GroupReportEvery) {
+			for _, id := range workers {
+				req := &pb.ReportToGroupRequest{Report: &pb.GroupReport{Group: "eta", Worker: id, Epoch: epochs[id]}, Owner: 7, Begin: new(uint64(hour(100)))}
+				NoteReturn(r, req)
+				a, _ := Report(r, req, now)
+				epochs[id] = a.Epoch
+			}
+		}
+	}
+	report(2, 1, 2, 3, 4, 5)
+	report(8, 1)
+	report(2, 1, 2, 3, 4, 5)
+	report(5, 1, 2, 3, 4)
+	if workers := Find(r, "eta").Group.Workers; len(workers) != 4 {
+		t.Errorf("five seconds after one has died, the group has %d workers", len(workers))
+	}
+}
