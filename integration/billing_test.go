@@ -275,7 +275,6 @@ func constraintsWorkOrAreRefused(t billingTrial) {
 	// A load must have its invoice. Both come in one transaction, and go in one.
 	t.exec(t, `ALTER TABLE rules_invoices ADD UNIQUE (id) DEFERRABLE;
 		ALTER TABLE rules_loads ADD invoice text GENERATED ALWAYS AS ('rules/invoice/' || n) STORED REFERENCES rules_invoices DEFERRABLE`)
-	t.declareUnused("[value.n]")
 	for _, value := range []string{`{"n":4,"carrier":"a"}`, ""} {
 		must(t, t.lab.commit(t.Context(), map[string]string{t.invoice(4): value, "rules/load/4": value}))
 		t.sync(0, "")

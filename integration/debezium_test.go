@@ -218,7 +218,7 @@ func TestFlinkSumsANewColumnExactlyWithOrWithoutAKey(t *testing.T) {
 	k, l := outside.StartKafka(t), startLab(t)
 	file := filepath.Join(t.TempDir(), "tables.yaml")
 	step := func(columns string, writes map[string]string, flags ...string) {
-		must(t, os.WriteFile(file, []byte(`tables: {invoices: {pattern: "invoice/{id}", columns: {`+columns+`}}}`), 0o600), l.commit(t.Context(), writes))
+		must(t, os.WriteFile(file, []byte(outside.Sparse(`tables: {invoices: {pattern: "invoice/{id}", columns: {`+columns+`}}}`)), 0o600), l.commit(t.Context(), writes))
 		l.rangefeed(t, append([]string{"sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "flink", "--tables", file,
 			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()}, flags...)...).expectExit(t, 0, "")
 	}

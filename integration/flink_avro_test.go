@@ -17,7 +17,7 @@ func TestFlinkReadsTheTimesOfAnAvroTopic(t *testing.T) {
 	t.Parallel()
 	registry, k, l := outside.StartRegistry(t), outside.StartKafka(t), startLab(t)
 	file := filepath.Join(t.TempDir(), "tables.yaml")
-	must(t, os.WriteFile(file, []byte(`tables: {invoices: {pattern: "invoice/{id}", columns: {id: bigint, amount: "decimal(12,2)", due: date, issued: timestamp}}}`), 0o600))
+	must(t, os.WriteFile(file, []byte(outside.Sparse(`tables: {invoices: {pattern: "invoice/{id}", columns: {id: bigint, amount: "decimal(12,2)", due: date, issued: timestamp}}}`)), 0o600))
 	invoice := func(issued string) string { return `{"amount":12.5,"due":"2027-02-01","issued":"` + issued + `"}` }
 	for _, writes := range []map[string]string{
 		{"invoice/1": invoice("2026-01-01T00:00:00Z"), "invoice/2": invoice("2027-01-01T04:00:00.123+01:00"), "invoice/3": `{}`, "invoice/7": `{}`},

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/certs"
 )
 
@@ -68,7 +69,7 @@ func TestHostedPostgres(t *testing.T) {
 
 	typed := func(t *testing.T, name, query, columns string, flags ...string) *process {
 		file := filepath.Join(t.TempDir(), "tables.yaml")
-		must(t, os.WriteFile(file, fmt.Appendf(nil, `tables: {%s: {prefix: %[1]s/, columns: {%s}}}`, name, columns), 0o600))
+		must(t, os.WriteFile(file, []byte(outside.Sparse(fmt.Sprintf(`tables: {%s: {prefix: %[1]s/, columns: {%s}}}`, name, columns))), 0o600))
 		return sink(t, name, query, append(flags, "--tables", file, "--until", l.now(t).String())...)
 	}
 	expectCount := func(t *testing.T, from string, want int) {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -32,7 +33,7 @@ func refusesToOpen(t *testing.T, d sink.Destination, saying string) {
 }
 
 func (o openSearchSystem) table(t *testing.T, url, description string) sink.Destination {
-	set, err := tables.Parse([]byte("tables: {" + description + "}"))
+	set, err := tables.Parse([]byte(outside.Sparse("tables: {" + description + "}")))
 	must(t, err)
 	d, err := opensearch.New(opensearch.Config{URL: url, Tables: set, ColumnsInPlace: true})
 	must(t, err)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/parquet"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -18,7 +19,7 @@ import (
 
 // describe writes a tables file, in which NAME stands for the trial's.
 func (t lakeTrial) describe(tables string) {
-	must(t, os.WriteFile(t.file, []byte("tables: {"+strings.ReplaceAll(tables, "NAME", t.name)+"}"), 0o600))
+	must(t, os.WriteFile(t.file, []byte(outside.Sparse("tables: {"+strings.ReplaceAll(tables, "NAME", t.name)+"}")), 0o600))
 }
 
 func (t lakeTrial) gives(query, want string) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
 func TestCuredLettersLeaveRoomForThoseOfALoad(test *testing.T) {
@@ -100,7 +102,7 @@ func curedLettersAndAFill(t *testing.T, kind string, flags ...string) {
 	l, dir := startLab(t), t.TempDir()
 	sync := func(columns string) {
 		file := filepath.Join(dir, "tables.yaml")
-		must(t, os.WriteFile(file, []byte(`tables: {filled_invoices: {prefix: filled/invoice/, columns: {`+columns+`}}}`), 0o600))
+		must(t, os.WriteFile(file, []byte(outside.Sparse(`tables: {filled_invoices: {prefix: filled/invoice/, columns: {`+columns+`}}}`)), 0o600))
 		l.rangefeed(t, append([]string{
 			"sink", kind, "--name", "filled", "--tables", file, "--dead-letter",
 			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String(),

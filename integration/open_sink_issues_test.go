@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -73,7 +74,7 @@ func TestEmptyTableOfTheFirstFileCanBeDropped(test *testing.T) {
 // searchUntil runs an OpenSearch sink of these tables up to a time.
 func (l *lab) searchUntil(t *testing.T, o openSearchSystem, tables string, until client.Timestamp, flags ...string) *process {
 	file := filepath.Join(t.TempDir(), "tables.yaml")
-	must(t, os.WriteFile(file, []byte("tables: {"+tables+"}"), 0o600))
+	must(t, os.WriteFile(file, []byte(outside.Sparse("tables: {"+tables+"}")), 0o600))
 	return l.rangefeed(t, overriding([]string{
 		"sink", "opensearch", "--url", o.URL, "--name", "search", "--tables", file, "--capture", l.CaptureAddrs()[0], "--until", until.String(),
 	}, flags)...)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -65,7 +66,7 @@ func patternAmidALoad(t *testing.T, o openSearchSystem) {
 func columnsInPlaceOnlyOnRequest(t *testing.T, o openSearchSystem) {
 	f := filling{t, o, "unasked"}
 	unasked := func(index uint32, more string) error {
-		set, err := tables.Parse(fmt.Appendf(nil, `tables: {unasked: {prefix: "", columns: {%s}}}`, more))
+		set, err := tables.Parse([]byte(outside.Sparse(fmt.Sprintf(`tables: {unasked: {prefix: "", columns: {%s}}}`, more))))
 		must(t, err)
 		d, err := opensearch.New(opensearch.Config{URL: o.URL, Tables: set})
 		must(t, err)

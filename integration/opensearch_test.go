@@ -203,7 +203,7 @@ func TestOpenSearch(t *testing.T) {
 		}))
 		defer proxy.Close()
 		copyWith := func(url, columns string) *hand {
-			set, err := tables.Parse([]byte(`tables: {inside: {prefix: "", columns: {` + columns + `}}}`))
+			set, err := tables.Parse([]byte(outside.Sparse(`tables: {inside: {prefix: "", columns: {` + columns + `}}}`)))
 			must(t, err)
 			d, err := opensearch.New(opensearch.Config{URL: url, Tables: set, ColumnsInPlace: true})
 			must(t, err)

@@ -20,7 +20,10 @@ func TestRenamedFields(t *testing.T) {
 	run := func(title, name string, story func(billingTrial)) {
 		t.Run(title, func(t *testing.T) {
 			t.Parallel()
-			story(newLedger(t, l, p, name))
+			trial := newLedger(t, l, p, name)
+			trial.strict = true
+			trial.declare("carrier: text", "amount: decimal(12,2)")
+			story(trial)
 		})
 	}
 	for name, c := range map[string]struct{ column, old, renamed, source string }{
@@ -31,24 +34,27 @@ func TestRenamedFields(t *testing.T) {
 	} {
 		run("TheAdviceLeadsToTheRightBill/"+name, name, func(t billingTrial) { adviceLeadsToTheRightBill(t, c.column, c.old, c.renamed, c.source) })
 	}
-	run("ANewKeyIsNotLeftOutOfAColumnWithNulls", "drafts", func(t billingTrial) { newKeyWithARenamedField(t, "amount: decimal(12,2)") })
 	run("ANewKeyIsNotLeftOutOfAnOptionalColumn", "optional", func(t billingTrial) { newKeyWithARenamedField(t, "amount: decimal(12,2) null") })
 	run("AColumnWithNullsKeepsEachKeysValue", "sparse", sparseColumnKeepsValues)
 	run("ATableThatBeganEmptyIsGuardedFromItsFirstRow", "fresh", func(t billingTrial) {
 		before := t.closeOne()
-		t.write(1, `{"amount":1}`) // It has never had a carrier.
+		t.write(1, `{"amount":1}`)
+		t.sync(1, `write "null" after the type of carrier`)
+		t.declare("carrier: text null", "amount: decimal(12,2)")
 		t.write(2, `{"total":20}`)
-		t.sync(1, "every row of the table has it")
-		t.declare("carrier: text", "amount: decimal(12,2) from value.total or value.amount")
+		t.sync(1, "if the field has been renamed")
+		t.declare("carrier: text null", "amount: decimal(12,2) from value.total or value.amount")
 		t.expectBilledSince(before, "21")
 	})
 	run("LettersHoldThePeriodUntilTheColumnHasBothSources", "lettered", renamedIntoLetters)
 	run("ASourceThatWouldChangeAClosedBillIsRefused", "restated", sourceThatChangesAClosedBill)
 	run("ATableWithoutHistoryGainsASource", "mirrored", func(t billingTrial) {
 		sync := func() { t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 0, "") }
+		t.declare("amount: decimal(12,2) null")
+		t.declareUnused("[value.total]")
 		t.write(1, `{"amount":1}`, 2, `{"total":20}`)
 		sync()
-		t.declare("carrier: text", "amount: decimal(12,2) from value.total or value.amount")
+		t.declare("amount: decimal(12,2) from value.total or value.amount")
 		sync()
 		t.expect("amount", 1, "1.00", 2, "20.00")
 		sync()
@@ -93,19 +99,18 @@ func adviceLeadsToTheRightBill(t billingTrial, column, old, renamed, source stri
 
 func sparseColumnKeepsValues(t billingTrial) {
 	t.write(1, invoiceOf("1"), 2, `{"carrier":"acme"}`)
+	t.sync(1, `write "null" after the type of amount`) // In the first load.
+	t.declare("carrier: text", "amount: decimal(12,2) null")
 	before := t.closeOne()
 	t.write(3, `{"carrier":"acme"}`)
 	t.write(3, invoiceOf("300"))
 	t.expectBilledSince(before, "300")
-	t.write(4, invoiceOf("4000"))
-	t.write(4, `{"carrier":"acme"}`) // Both versions are in one chunk.
-	t.sync(1, "the key's previous version had it")
-	t.declare("carrier: text", "amount: decimal(12,2) null")
-	t.expectBilledSince(before, "300")
 
 	t.declare("carrier: text", "amount: decimal(12,2)")
+	t.write(4, invoiceOf("4000"))
+	t.write(4, `{"carrier":"acme"}`) // Both versions are in one chunk.
 	t.write(1, `{"carrier":"acme"}`)
-	t.sync(1, "the key's previous version had it")
+	t.sync(1, `write "null" after the type of amount`)
 	t.declare("carrier: text", "amount: decimal(12,2) null")
 	t.expectBilledSince(before, "299")
 	t.write(5, `{"amount":5}`)
@@ -113,24 +118,29 @@ func sparseColumnKeepsValues(t billingTrial) {
 }
 
 func newKeyWithARenamedField(t billingTrial, column string) {
-	t.declare("carrier: text", column)
+	declare := func(sources, unused string) {
+		t.declare("carrier: text", column+sources)
+		t.declareUnused(unused)
+	}
+	declare("", "[value.net]")
 	t.write(1, invoiceOf("1"), 2, `{"carrier":"acme","net":5}`)
 	before := t.closeOne()
-	t.write(4, `{"carrier":"acme","net":6,"note":"a draft"}`) // Rows of both kinds have the first, and the second is no number.
+	t.write(4, `{"carrier":"acme","net":6,"note":"a draft"}`) // The second is no number.
 	t.write(5, `{"carrier":"acme","amount":20,"due":{"total":20}}`)
 	t.expectBilledSince(before, "20")
 	t.write(3, `{"carrier":"acme","net":1,"due":{"total":"300"}}`)
 	end := t.endPeriod()
-	t.sync(1, "the value has value.due.total, which no column reads, so a bill may lack it; if the field has been renamed")
+	t.sync(1, "the value has value.due.total, which no column reads, so a sum may lack it; if the field has been renamed")
 	if !t.lastClosed().Before(end) {
 		t.Fatalf("the period has closed with a bill of %s, and lacks the invoice of 300", t.billedSince(before))
 	}
-	t.declare("carrier: text", column+" from value.amount or value.due.total")
+	const both = " from value.amount or value.due.total"
+	declare(both, "[value.net]")
 	t.expectBilledSince(before, "320")
 
 	t.write(6, `{"carrier":"acme","miles":7,"stops":[{"lat":1},{"lat":2}]}`)
-	t.sync(1, `"unused: [value.miles, value.stops.lat]"`)
-	t.declareUnused("[value.miles, value.stops]")
+	t.sync(1, `"unused: [value.net, value.miles, value.stops.lat]"`)
+	declare(both, "[value.miles, value.stops]")
 	t.expectBilledSince(before, "320")
 }
 
@@ -208,7 +218,7 @@ func TestAReadersSumFollowsAColumnThatGainsASourceInKafka(test *testing.T) {
 		}
 		t.start("--until", t.lab.now(t).String()).expectExit(t, 0, "")
 	}
-	sync(`miles: bigint`, map[string]string{"gained/invoice/1": `{"miles":1}`, "gained/invoice/2": `{"distance":20}`, "gained/invoice/3": `{"miles":7,"distance":300}`})
+	sync(`miles: bigint`, map[string]string{"gained/invoice/1": `{"miles":1}`, "gained/invoice/2": `{"distance":20}`, "gained/invoice/3": `{"miles":300,"distance":300}`})
 	sync(`miles: bigint from value.distance or value.miles`, map[string]string{"gained/invoice/2": `{"distance":4000}`})
 	var rows, miles int
 	k.consume(t, "gained-invoices", func(r *kgo.Record) {

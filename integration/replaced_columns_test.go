@@ -239,7 +239,6 @@ func TestRewriteOfSoundColumnsStopsNoSink(test *testing.T) {
 	}
 	t.declare(append(columns, "amount: decimal(12,2) null")...)
 	t.addTable(`sound_notes: {prefix: sound/note/, value: any, columns: {name: "text from key[1]", day: "date from key[2]"}}`)
-	t.declareUnused("[value.once]")
 	t.write(1, invoiceOf("1"))
 	must(t, t.lab.commit(t.Context(), map[string]string{"sound/note/a/2027-01-01": "\xff", "sound/note/b/2027-01-01": ""}))
 	t.closeOne()

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 )
 
@@ -146,14 +147,15 @@ type mirrorTrial struct {
 	system                mirror
 	name, file            string
 	invoices, loads, sink string
+	strict                bool // Whether its files leave it to the test to say which fields may be missing.
 }
 
 func newMirrorTrial(t *testing.T, l *lab, m mirror, name string) *mirrorTrial {
-	return &mirrorTrial{t, l, m, name, filepath.Join(t.TempDir(), "tables.yaml"), name + "_invoices", name + "_loads", name}
+	return &mirrorTrial{t, l, m, name, filepath.Join(t.TempDir(), "tables.yaml"), name + "_invoices", name + "_loads", name, false}
 }
 
 func (t *mirrorTrial) declare(invoiceColumns ...string) {
-	must(t, os.WriteFile(t.file, fmt.Appendf(nil, `
+	file := fmt.Sprintf(`
 tables:
   %[1]s_invoices:
     prefix: %[1]s/invoice/
@@ -164,7 +166,11 @@ tables:
     prefix: %[1]s/load/
     columns:
       n: bigint
-`, t.name, strings.Join(invoiceColumns, "\n      ")), 0o600))
+`, t.name, strings.Join(invoiceColumns, "\n      "))
+	if !t.strict {
+		file = outside.Sparse(file)
+	}
+	must(t, os.WriteFile(t.file, []byte(file), 0o600))
 }
 
 func (t *mirrorTrial) start(flags ...string) *process {
@@ -303,7 +309,7 @@ func (p *process) expectMended(t testing.TB) {
 
 func (t *mirrorTrial) addTable(line string) {
 	file, err := os.ReadFile(t.file)
-	must(t, err, os.WriteFile(t.file, fmt.Appendf(file, "  %s\n", line), 0o600))
+	must(t, err, os.WriteFile(t.file, fmt.Appendf(file, "  %s\n", outside.Sparse(line)), 0o600))
 }
 
 func misfitIsReplayed(t *mirrorTrial) {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 )
 
@@ -30,16 +31,16 @@ tables:
     prefix: t/
     columns:
       id: bigint from key[1]
-      name: text
-      n: bigint
-      ratio: double
-      small: decimal(4,2)
-      money: decimal(18,2)
-      wide: decimal(38,10)
-      paid: boolean
-      due: timestamp
-      day: date
-      extra: json
+      name: text null
+      n: bigint null
+      ratio: double null
+      small: decimal(4,2) null
+      money: decimal(18,2) null
+      wide: decimal(38,10) null
+      paid: boolean null
+      due: timestamp null
+      day: date null
+      extra: json null
 `
 	everyValue = `{"name":"é\"","n":9007199254740993,"ratio":0.1,"small":-0.5,"money":"-9999999999999999.99",` +
 		`"wide":-1234567890123456789012345678.0123456789,"paid":true,"due":"2027-01-01T04:00:00.123456+01:00","day":"1969-12-31","extra":{"a": [1]}}`
@@ -96,11 +97,11 @@ type typedTrial struct {
 }
 
 func (t *typedTrial) declare(invoiceColumns string) {
-	must(t, os.WriteFile(t.file, fmt.Appendf(nil, `
+	must(t, os.WriteFile(t.file, []byte(outside.Sparse(fmt.Sprintf(`
 tables:
   invoices: {prefix: %[1]s/invoice/, topic: %[1]s-invoices%[3]s, columns: {id: "bigint from key[1]", %[2]s}}
   loads: {prefix: %[1]s/load/, topic: %[1]s-loads}
-`, t.name, invoiceColumns, t.moved), 0o600))
+`, t.name, invoiceColumns, t.moved))), 0o600))
 }
 
 func (t *typedTrial) startAs(name string, flags ...string) *process {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
 // TestDuckDBsStateIsRightOrAnError breaks one load in each way, and mends it again.
@@ -17,7 +19,7 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 	const invoices, sum = 60_000, `SELECT count(*), sum(n)::BIGINT FROM state('invoices')`
 	l, dir, file := startLab(t), t.TempDir(), filepath.Join(t.TempDir(), "tables.yaml")
 	declare := func(columns string) {
-		must(t, os.WriteFile(file, []byte(`tables: {invoices: {pattern: "invoice/{id}", columns: {`+columns+`}}}`), 0o600))
+		must(t, os.WriteFile(file, []byte(outside.Sparse(`tables: {invoices: {pattern: "invoice/{id}", columns: {`+columns+`}}}`)), 0o600))
 	}
 	start := func(partition string, flags ...string) *process {
 		return l.rangefeed(t, append([]string{"sink", "parquet", "--name", "w", "--to", dir, "--tables", file, "--interval", "0",
@@ -133,7 +135,7 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 	must(t, os.WriteFile(file, []byte(`tables: {`+loads+`}`), 0o600))
 	load("0/2 1/2", "--snapshot=false")
 	load("0/2")
-	must(t, os.WriteFile(file, []byte(`tables: {`+loads+`, invoices: {pattern: "invoice/{id}", columns: {n: bigint}}}`), 0o600))
+	must(t, os.WriteFile(file, []byte(outside.Sparse(`tables: {`+loads+`, invoices: {pattern: "invoice/{id}", columns: {n: bigint}}}`)), 0o600))
 	for _, partition := range []string{"0/2", "1/2"} {
 		start(partition, "--until", "0").expectExit(t, 0, "")
 	}

@@ -45,3 +45,34 @@ A running column may gain a source, and is then filled in again as a new column 
 - Kafka sends the table again, as updates. Readers take each update's previous row off their sums, so that row must have the value from the old sources, and not the null that a new column has there. The load keeps the old definition for that.
 
 Masks are fixed for a destination, so a file is refused unless all of a column's sources are withheld alike.
+
+## One rule for every sink
+
+All of the above guarded only a ledger's changes. A first load and every other kind of sink took a renamed field for a null, and a `where` left its row out before any column was read. A ledger then billed −1,450.00 for 260.20.
+
+The ledger's rules asked its stored rows, which a first load or a topic lacks. So we took the two options that we had rejected above, which ask nothing but the value, and deleted the guesses.
+
+| Option | Verdict |
+|---|---|
+| Refuse only a null beside an unread field | It would stop far fewer running sinks. But it misses a field that writers stop sending, and a rename behind `keep`, which takes the new field out |
+| **Also refuse any null unless the column says `null`** | Taken. A sink with an optional column stops once, and the error has the lines to add |
+| Apply that in `Row`, wherever a row is read | A ledger's checks, and a fill of Parquet's files, would then refuse rows that were stored long ago. So only what a sink is given is judged |
+| Make dead letters of them in Parquet and Iceberg | Those store a misfit with its mark, and `null` changes no definition, so nothing would take the marks off. They stop instead |
+
+### A filter
+
+A field that a `where` reads must be there, unless it is `optional`, has a default, or is compared with `nil`. The hard part was the way forward.
+
+| Option | Verdict |
+|---|---|
+| A dead letter | The key's next previous value would not say whether the destination has the row |
+| A new `where`, by a reload | A ledger bills the changes from before the order by the old rules, which cannot judge them |
+| The new `where` judges what the old one cannot | It would also judge the previous values that an earlier release has passed |
+| **The `where` reads a column's other sources in place of a missing field** | Taken. The edit that the recipe already had now mends both. It changes the verdict only for rows that would otherwise stop the sink |
+
+Rows that passed as `optional` may have the new field. So the edit is tried on each partition's rows at its checkpoint, and refused if a verdict would change.
+
+### A further source
+
+Only a ledger compared old and new values. The warehouse's sum for a past day went from 2,900.00 to 3,016.00. Demanding that a new source comes last would need no scan, but a writer that sets `total` and leaves a stale `amount` needs it first.
+So the first partition tries it on every partition's rows, and Parquet on its files too, since they have the earlier versions. A source that comes last needs no trial.

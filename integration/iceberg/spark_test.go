@@ -84,7 +84,7 @@ func edits(t *testing.T, s site) {
 
 func lettersAndMasks(t *testing.T, s site) {
 	file := func(columns string) string {
-		return `m: {pattern: "m/{id}", omit: [value.phone], mask: {value.card: stars}, where: 'value.status != "draft"', columns: {` + columns + `}}`
+		return `m: {pattern: "m/{id}", omit: [value.phone], mask: {value.card: stars}, where: 'value.status != "draft"', optional: [value.status], columns: {` + columns + `}}`
 	}
 	const secret = "--mask-key=a secret of sixteen bytes or more"
 	const letters = "SELECT get_json_object(dead_letters, '$[*].key') FROM masks.masks_progress"

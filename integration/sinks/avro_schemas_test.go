@@ -110,7 +110,7 @@ func TestAnAvroTopicsRecordsAllStayReadable(t *testing.T) {
 	t.Run("an earlier schema is lost", func(t *testing.T) {
 		load := func(columns string, flags ...string) process {
 			return l.catchUp(t, append([]string{"kafka", "--name=rents", "--brokers", k.Addr, "--format=avro", "--schema-registry", registry,
-				"--tables", tablesFile(t, `tables: {rents: {prefix: rents/, columns: {`+columns+`}}}`)}, flags...)...)
+				"--tables", tablesFile(t, outside.Sparse(`tables: {rents: {prefix: rents/, columns: {`+columns+`}}}`))}, flags...)...)
 		}
 		const first, second = "amount: bigint", "amount: bigint, n: bigint"
 		for _, columns := range []string{first, second} {

@@ -33,7 +33,7 @@ func TestConfluentsClientReadsAvroAcrossAnEditAndATakeover(t *testing.T) {
 	registry, k, l := outside.StartRegistry(t), outside.StartKafka(t), startLab(t)
 	args := func(registry, columns string) []string {
 		return []string{"kafka", "--name=avro", "--brokers", k.Addr, "--format=avro", "--schema-registry", registry, "--tables", tablesFile(t,
-			`tables: {invoices: {prefix: invoice/, columns: {n: bigint, rate: double, paid: boolean, at: timestamp, due: date, lines: json, `+columns+`}}}`)}
+			outside.Sparse(`tables: {invoices: {prefix: invoice/, columns: {n: bigint, rate: double, paid: boolean, at: timestamp, due: date, lines: json, `+columns+`}}}`))}
 	}
 	const first, second = `amount: "decimal(38,2)"`, `amount: "decimal(38,2)", carrier: text`
 	l.commit(t, "invoice/1", `{"n":-9007199254740993,"rate":0.1,"paid":true,"at":"2027-01-04T05:06:07.008Z","due":"1969-12-31","lines":[1],`+

@@ -55,7 +55,7 @@ func TestAMisspeltFieldIsRefusedBeforeAnythingIsSent(t *testing.T) {
 	} {
 		b.run(`loads: {prefix: load/, `+rules+`}`).exits(1, refusal)
 	}
-	b.run(`loads: {prefix: load/, omit: [value.phone], where: "get(value.stops, 1) == 2"}`).exits(0, "")
+	b.run(`loads: {prefix: load/, omit: [value.phone], where: "get(value.stops, 1) == 2", optional: [value.stops]}`).exits(0, "")
 	must(t, b.check(`SELECT value FROM loads`, `{"stops": [1, 2], "status": "open"}`))
 }
 

@@ -134,7 +134,7 @@ func TestWhatIsWithheldAppearsNowhere(t *testing.T) {
 			l.commit(t, kind+"/SECRET", "")
 			sync()
 			put("misfit", "open", `"far"`)
-			l.commit(t, kind+"/cut", `{"driver":{"phone":"SECRET"`, kind+"/undecided", `{"weight":"SECRET"}`)
+			l.commit(t, kind+"/cut", `{"driver":{"phone":"SECRET"`, kind+"/undecided", `{"status":"open","weight":"SECRET"}`)
 			sync()
 			sync() // It replays the dead letters.
 			l.commit(t, kind+"/stays/draft", `{"driver":{"phone":"SECRET"}}`)
@@ -190,7 +190,7 @@ func TestNoDigestConfirmsAGuessAtAWithheldField(t *testing.T) {
 	conn := connect(t, url)
 	run := func(flags ...string) process {
 		return l.catchUp(t, append([]string{"postgres", "--name=pins", "--url", url, "--history", "--period=1s", "--dead-letter",
-			"--tables", tablesFile(t, `tables: {loads: {prefix: load/, omit: [value.pin], columns: {miles: bigint}}}`)}, flags...)...)
+			"--tables", tablesFile(t, `tables: {loads: {prefix: load/, omit: [value.pin], columns: {miles: bigint null}}}`)}, flags...)...)
 	}
 	audit := func(from, until client.Timestamp) client.Sum {
 		whole, err := l.feed.Audit(t.Context(), from, until, client.Keys{})
@@ -236,7 +236,7 @@ func TestLettersOfALoadPassTheRulesOfTheirNewTable(t *testing.T) {
 	l, url := startLab(t), outside.StartPostgres(t).URL
 	l.commit(t, "load/1/fee", `{"card":"SECRET-4242","phone":"SECRET"}`, "load/2/fee", `{"test":true,"note":"SECRET"}`)
 	until := l.now(t).String()
-	for _, more := range []string{"", `, fees: {pattern: "load/{id}/fee", omit: [value.phone], mask: {value.card: last4}, where: not value.test}`} {
+	for _, more := range []string{"", `, fees: {pattern: "load/{id}/fee", omit: [value.phone], mask: {value.card: last4}, where: not value.test, optional: [value.test]}`} {
 		l.start(t, "postgres", "--name=books", maskKey, "--url", url, "--history", "--dead-letter", "--until", until,
 			"--tables", tablesFile(t, `tables: {loads: {pattern: "load/{id}"}`+more+`}`)).exits(0, "")
 	}

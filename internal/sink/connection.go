@@ -183,6 +183,9 @@ func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, ackno
 		if err := cmp.Or(r.partitions.checkSnapshots(p), r.checkOrders(p), r.loads.checkOrdered(w, p, r.partitions.others())); err != nil {
 			return p, Fatal(err)
 		}
+		if err := r.trial.admitSources(r.partitions.with(p)); err != nil {
+			return p, err
+		}
 	}
 	return r.discards.resume(ctx, w, p)
 }

@@ -92,6 +92,13 @@ func (s *partitions) noteSibling(partition uint32, theirs Progress) {
 // others returns the siblings' progress, as this connection has last read it.
 func (s *partitions) others() []Progress { return slices.Collect(maps.Values(s.found)) }
 
+// with returns the progress of every partition, given this one's.
+func (s *partitions) with(own Progress) map[uint32]Progress {
+	all := map[uint32]Progress{s.cfg.Keys.Partition.Index: own}
+	maps.Copy(all, s.found)
+	return all
+}
+
 // noteBeginning keeps the error that checkAllPresent returns if this partition turns out to be new.
 func (s *partitions) noteBeginning(partition uint32, theirs Progress) {
 	if recorded := theirs.Version == ProgressVersion && theirs.TakenOver == nil; !recorded || partition == s.cfg.Keys.Partition.Index {
@@ -106,8 +113,7 @@ func (s *partitions) noteBeginning(partition uint32, theirs Progress) {
 // checkSnapshots refuses to go on while a partition lacks the snapshot that another began with. Both may have stored their progress before either was refused.
 func (s *partitions) checkSnapshots(own Progress) error {
 	own.Unloaded = except(own.Unloaded, s.cfg.Resend)
-	all := map[uint32]Progress{s.cfg.Keys.Partition.Index: own}
-	maps.Copy(all, s.found)
+	all := s.with(own)
 	if !slices.ContainsFunc(slices.Collect(maps.Values(all)), func(p Progress) bool { return p.Snapshotted }) {
 		return nil
 	}

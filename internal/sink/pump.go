@@ -85,6 +85,13 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress, s stretch) (Pro
 		if err := r.spelling.admit(ctx, changes); err != nil {
 			return p, err
 		}
+		for i := 0; i < len(changes) && (r.needs.KeepsRefused || r.needs.Tables.Withholds() || len(r.active) > 0); i++ {
+			if c := &changes[i]; !c.Delete {
+				if err := r.checkVanished(r.rulesFor(*c), c.Key, c.Value); err != nil {
+					return p, err
+				}
+			}
+		}
 		leftovers, err := r.leftovers.find(ctx, w, p, changes)
 		if err != nil {
 			return p, err

@@ -391,6 +391,9 @@ func (s *slice) read(ctx context.Context, history string) (ended bool, _ error) 
 				break
 			}
 			if last, deadline = row.Key, began.Add(length); s.needs.Tables.Lookup(row.Key) == s.table && s.table.Owns(row.Key) {
+				if err := s.checkVanished(s.table, row.Key, row.Value); err != nil {
+					return false, err
+				}
 				rows, size = append(rows, s.expect(row.Key, row.Value)), size+len(row.Value)
 			}
 			if len(rows) >= sliceChunk || size >= sliceChunkBytes {

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 const (
@@ -80,7 +82,21 @@ func (r *reporter) wake() {
 func (r *reporter) noteError(err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.report.Error, r.report.ErrorAt = err.Error(), time.Now()
+	r.report.Error, r.report.ErrorAt = withoutValues(err), time.Now()
+}
+
+// withoutValues leaves out the reason for a refusal, which may quote the value. The cluster keeps an error after its value has been erased.
+func withoutValues(err error) string {
+	var reason error
+	if misfit, ok := errors.AsType[*tables.MisfitError](err); ok {
+		reason = misfit.Reason
+	} else if refused, ok := errors.AsType[*RefusedError](err); ok {
+		reason = refused.Reason
+	}
+	if reason == nil || errors.Is(reason, tables.ErrVanished) {
+		return err.Error()
+	}
+	return strings.ReplaceAll(err.Error(), reason.Error(), "the sink's log has the reason")
 }
 
 func (r *reporter) noteDeadLetter() {

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -92,5 +93,16 @@ func TestNoPeriodicReportBeginsASequenceOfNumbers(t *testing.T) {
 	r.noteCommit(client.SinkCommit{ID: "first"}, 2)
 	if got := r.next().Commit; got.After != "first" {
 		t.Errorf("the report has %+v", got)
+	}
+}
+
+func TestTheClusterIsNotToldARefusedValue(t *testing.T) {
+	_, misfit := parse(t, "drivers: {prefix: driver/, columns: {phone: bigint}}").Tables[0].Row(nil, []byte("driver/1"), []byte(`{"phone":"+1 555"}`), false)
+	for _, reason := range []error{misfit, errors.New("the failing row contains (+1 555)")} {
+		r := new(reporter)
+		r.noteError(Fatal(&RefusedError{Key: []byte("driver/1"), Reason: reason}))
+		if said := r.current().Error; strings.Contains(said, "555") || !strings.Contains(said, "driver/1") {
+			t.Errorf("the report has %s", said)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -44,6 +45,24 @@ func (s *partitions) withholdDropped(own Progress) error {
 		if err := s.needs.Tables.WithholdStraysUnder([]byte(prefix)); err != nil {
 			return Fatal(err)
 		}
+	}
+	return nil
+}
+
+// checkVanished comes before withhold, and ends the sink even with Config.DeadLetters. A filter that has left a row out could not bring it in once the
+// file has been corrected. Nor can a destination that keeps what it refuses unmark those rows, so its columns are checked here too.
+func (j *job) checkVanished(rules *tables.Table, key, value []byte) error {
+	if rules == nil {
+		return nil
+	}
+	err := rules.CheckFilter(key, value)
+	if err == nil && j.needs.KeepsRefused {
+		if view := rules.View(key, value); view != nil {
+			err = j.needs.Tables.Tables[rules.Position].CheckColumns(key, view)
+		}
+	}
+	if err != nil {
+		return Fatal(fmt.Errorf("%w; then start the sink again", err))
 	}
 	return nil
 }

@@ -250,6 +250,24 @@ func askIfAlive(ctx context.Context, feed Feed, cfg Config, own client.SinkRepor
 // A worker is what the turns of one process share.
 type worker struct {
 	placed atomic.Bool // Whether it has been seen to write where the others do. They follow a destination that moves later one by one.
+
+	trying sync.Mutex
+	tried  bool // Whether its file's new columns have passed their trial, which covers all partitions.
+}
+
+// once makes a trial for all of a worker's turns. W may be nil.
+func (w *worker) once(trial func() error) error {
+	if w == nil {
+		return trial()
+	}
+	w.trying.Lock()
+	defer w.trying.Unlock()
+	if w.tried {
+		return nil
+	}
+	err := trial()
+	w.tried = err == nil
+	return err
 }
 
 var errOtherPlace = errors.New("other processes of this sink write to another address or server, and neither destination would get all the partitions; " +

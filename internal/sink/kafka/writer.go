@@ -190,7 +190,7 @@ func (w *writer) isCheckpointKey(key []byte) bool {
 // send produces a change's records, or returns why its topic cannot take them.
 func (w *writer) send(c client.Change, replayed bool, produce func(*kgo.Record)) (reason error) {
 	t := w.topicOf(c.Key)
-	w.row, reason = t.table.Row(w.row, c.Key, c.Value, c.Delete)
+	w.row, reason = t.table.Admit(w.row, c.Key, c.Value, c.Delete)
 	if reason == nil && w.cfg.Registry != nil && !c.Delete {
 		reason = t.checkMillis(c.Key, w.row)
 	}

@@ -49,6 +49,9 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	// This also checks that a value is JSON. One that broke the request's
 	// framing could write any document.
 	m, misfit := e.mappings[t.Name], e.setRow(t, c)
+	if misfit == nil && !c.Delete {
+		misfit = t.CheckNulls(e.row, c.Key, c.Value)
+	}
 	if misfit == nil {
 		misfit = m.checkValue(t, c)
 	}

@@ -37,6 +37,11 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 	if len(changed) == 0 {
 		return nil
 	}
+	for _, l := range changed {
+		if err := w.checkKeepsValues(ctx, l.table, filled); err != nil {
+			return err
+		}
+	}
 	gains := func(l *layout) bool { return len(l.table.ChangedSince(filled)) > 0 }
 	files, all, err := currentFiles(ctx, w.objects, w.session.Slot(), w.number-1, !slices.ContainsFunc(changed, gains))
 	if err != nil {
@@ -81,6 +86,41 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 		}
 	}
 	return commit()
+}
+
+// checkKeepsValues refuses a further source that would change a value in any partition's files, unless another partition has taken it.
+// The sink has tried it on the store's rows, but the files have their earlier versions too.
+func (w *writer) checkKeepsValues(ctx context.Context, t *tables.Table, filled tables.Definitions) error {
+	check, last := t.Restates(filled, true), map[uint32]uint64{w.session.Partition.Index: w.number - 1}
+	for i, theirs := range w.siblings {
+		if last[i] = theirs.number; theirs.Progress.Tables[t.Name] != "" && t.Restates(theirs.Progress.Columns, true) == nil {
+			return nil
+		}
+	}
+	if check == nil || w.stored.Unanswered(t.Name) {
+		return nil
+	}
+	of := w.session
+	for of.Partition.Index = range last {
+		files, _, err := currentFiles(ctx, w.objects, of.Slot(), last[of.Partition.Index], false)
+		for i := 0; i < len(files) && err == nil; i++ {
+			if files[i].Table != t.Name {
+				continue
+			}
+			err = readFile(ctx, w.objects, files[i], func(c client.Change, _ bool) error {
+				if c.Delete {
+					return ctx.Err()
+				} else if err := check(c.Key, c.Value); err != nil {
+					return sink.Fatal(fmt.Errorf("in the version of %s, %w; nothing has been changed", c.TS, err))
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *writer) rewrite(ctx context.Context, table int, old File) error {

@@ -70,23 +70,6 @@
 //
 // # When a field vanishes
 //
-// A bill counts a null as nothing. If writers renamed amount, or stopped sending it, each amendment would be billed as a
-// credit and each new invoice left out. So a sink that closes periods with --history refuses a change that leaves a typed
-// column null in any of these cases:
-//
-//   - The key's previous version had a value in that column.
-//   - Every row of the table has a value in that column. A table that has never had a row takes whatever comes first.
-//   - The value has another field that could be the column's under a new name, and no column reads that field. This holds
-//     even if the column is declared null.
-//
-// Any number could be a numeric column, and any other field could be a column whose type it fits. A name under unused covers
-// all the fields inside it, so "unused: [value]" turns the third check off. You need not list a field that the table's rows
-// already show to be unrelated. They do so if some rows have the field beside a null, and others have it beside a value or
-// no row has a value yet.
-//
-// A snapshot's rows are not held to these rules, so run "rangefeed tables check" before the first load, and write "not null"
-// for each column that every row must have.
-//
 // A further source must leave closed periods as they are. If it would give one of their rows another value, the sink refuses
 // the edit and changes nothing. Put the new source last, or add a column with a new name.
 //

@@ -268,7 +268,11 @@ func (w *writer) admit(t *table, c client.Change) (entry, error) {
 	if c.Delete && w.isBehindLetter(c) && !t.KeyFits(c.Key) {
 		return entry{}, sink.ErrBehindLetter
 	}
-	return w.encoder.encode(t, c)
+	e, misfit := w.encoder.encode(t, c)
+	if misfit == nil && !c.Delete {
+		misfit = t.CheckNulls(w.encoder.row, c.Key, c.Value)
+	}
+	return e, misfit
 }
 
 func (w *writer) isBehindLetter(c client.Change) bool {

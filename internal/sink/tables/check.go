@@ -10,7 +10,7 @@ const maxMisfitsShown = 20
 
 // A Check tries a Set on the store's rows. It looks for what would stop a sink,
 // and for the mistakes that would not: a misspelt field is null in every row,
-// a renamed one is null in some, and a misspelt pattern matches no key.
+// and a misspelt pattern matches no key.
 type Check struct {
 	set    *Set
 	tables []tally // By Position.
@@ -22,8 +22,7 @@ type tally struct {
 	rows, misfits int
 	filtered      int // These are not among rows.
 	shown         []string
-	seen          []bool       // Whether each column has had a value.
-	renames       []renameSign // For each column.
+	seen          []bool // Whether each column has had a value.
 	spelling      *Spelling
 }
 
@@ -35,7 +34,7 @@ func NewCheck(s *Set) *Check {
 		if t.Withholds() {
 			spelling.seek(t.withheld.kept)
 		}
-		c.tables = append(c.tables, tally{seen: make([]bool, len(t.Columns)), renames: make([]renameSign, len(t.Columns)), spelling: spelling})
+		c.tables = append(c.tables, tally{seen: make([]bool, len(t.Columns)), spelling: spelling})
 	}
 	return c
 }
@@ -44,23 +43,25 @@ func NewCheck(s *Set) *Check {
 func (c *Check) Add(key, value []byte) {
 	t := c.set.Lookup(key)
 	c.tables[t.Position].spelling.Add(key, value)
-	if value = t.View(key, value); value == nil {
+	view, err := t.View(key, value), t.CheckFilter(key, value)
+	switch {
+	case err != nil:
+	case view == nil:
 		c.tables[t.Position].filtered++
 		return
+	default:
+		c.row, err = t.Admit(c.row, key, view, false)
+		for i, seen := 0, c.tables[t.Position].seen; i < len(seen); i++ {
+			seen[i] = seen[i] || !c.row[i].Null
+		}
 	}
-	var err error
-	c.row, err = t.Row(c.row, key, value, false)
 	misfit, _ := errors.AsType[*MisfitError](err)
 	n := &c.tables[t.Position]
 	if misfit != nil && misfit.Field == "key" {
 		n = &c.strays
 	}
 	n.rows++
-	for i := range n.seen {
-		n.seen[i] = n.seen[i] || !c.row[i].Null
-	}
 	if misfit == nil {
-		c.lookForRenames(t, key, value)
 		return
 	}
 	n.misfits++
@@ -92,8 +93,6 @@ func (c *Check) Report() (lines []string, ok bool) {
 		for i, column := range t.Columns {
 			if !n.seen[i] {
 				lines, ok = append(lines, fmt.Sprintf("%s.%s is null in every row; is %s spelt as in the data?", t.Name, column.Name, column.Source())), false
-			} else if doubt := n.renames[i].doubt(t, column); doubt != "" {
-				lines, ok = append(lines, doubt), false
 			}
 		}
 	}

@@ -22,7 +22,7 @@
 // double only if most of its values have long fractions, so one 0.30000000000000004 leaves money a decimal. Read the result
 // over: it cannot know that an amount which happens to be whole is money. A field that is null in every sampled row gets no
 // column. A field that every sampled row has is "not null", so that a sink stops if writers rename the field or leave it
-// out. Write null there if it is optional.
+// out. Any other is "null".
 //
 // No proposed type alters a sampled value. A number keeps its value, a boolean its truth and a time its instant, and any
 // other string or part of a key keeps its spelling:
@@ -132,7 +132,8 @@
 //     PostgreSQL or OpenSearch. A part of the key cannot gain digits after the point, and in Debezium's envelope or Avro a
 //     wider number takes a new topic.
 //   - Give a column a further source: Keep the old sources, in their order. The column is filled in again, as a new one is,
-//     so old rows that have the new field get its value. PostgreSQL refuses that if a closed period would change.
+//     so old rows that have the new field get its value. That is refused if a value that was not null would change, or a
+//     closed period.
 //   - Add or remove null, or reorder tables or columns: Changes nothing that is stored.
 //   - Anything else: Refused before anything is written, whatever the flags: a narrower or other type, a source that is
 //     replaced or taken away, a missing column, a missing or renamed table, other keys or formats.

@@ -121,14 +121,20 @@ func Propose(samples []*Sample, destinations ...Destination) []byte {
 		if d.value.isMap {
 			out = fmt.Appendf(out, "    # The values have over %d fields, and the later ones get no column.\n", maxProposedFields)
 		}
-		columns := d.columns(fromKey, allowsColumn)
+		columns, hasMore := d.columns(fromKey, allowsColumn), d.value.isMap
 		if len(columns) > mostColumns {
 			out = fmt.Appendf(out, "    # %d more fields get no column, since not every destination could take them.\n", len(columns)-mostColumns)
-			columns = columns[:mostColumns]
+			columns, hasMore = columns[:mostColumns], true
+		}
+		if hasMore {
+			out = append(out, "    unused: [value]\n"...)
 		}
 		out = append(out, "    columns:\n"...)
 		for _, c := range columns {
 			definition, note := c.Definition(), ""
+			if c.KeyPart == 0 && !c.NotNull {
+				definition = strings.Replace(definition, " from ", " null from ", 1)
+			}
 			if c.KeyPart > 0 || c.Source() == "value."+c.Name {
 				definition, _, _ = strings.Cut(definition, " from ")
 			}

@@ -35,14 +35,14 @@ func TestProposalHasTheNarrowestTypes(t *testing.T) {
       id: bigint
       id_2: text not null from value.id
       total_amount: decimal(18,2) not null from value.total.amount
-      total_tax: decimal(18,3) from value.total.tax
-      zip: text
-      due_date: date from value.dueDate
-      the_time: timestamp from value.time
-      stops: json
-      paid: boolean
-      miles: bigint
-      lat: double
+      total_tax: decimal(18,3) null from value.total.tax
+      zip: text null
+      due_date: date null from value.dueDate
+      the_time: timestamp null from value.time
+      stops: json null
+      paid: boolean null
+      miles: bigint null
+      lat: double null
   note: # From a sample of 2.
     pattern: note/{id}
     value: text
@@ -69,8 +69,8 @@ func TestProposalKeepsChildrenApartAndMoneyExact(t *testing.T) {
     columns:
       id: bigint
       amount: decimal(38,17) not null # A few values have long fractions, as after arithmetic in floats.
-      created_at: timestamp(ms) from value.createdAt
-      phone: bigint
+      created_at: timestamp(ms) null from value.createdAt
+      phone: bigint null
   invoice_line: # From a sample of 2.
     pattern: invoice/{part_1}/line/{id}
     columns:

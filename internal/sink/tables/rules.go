@@ -30,7 +30,7 @@ func HasHashes(settings string) bool {
 	return fingerprintText.MatchString(strings.TrimSuffix(rulesText.FindString(settings), ")"))
 }
 
-// WithRulesOf returns a table that has t's keys and the rules in such a text. It serves only for View and Filters.
+// WithRulesOf returns a table that has t's keys and the rules in such a text. It serves only for View, Filters and CheckFilter.
 func (t *Table) WithRulesOf(settings string, secret Secret, hashesAsWritten bool) (_ *Table, err error) {
 	w := &withholding{guarding: fields{}, kept: fields{}, optional: fields{}, secret: secret}
 	w.asWritten.Store(hashesAsWritten)
@@ -51,7 +51,8 @@ func (t *Table) WithRulesOf(settings string, secret Secret, hashesAsWritten bool
 	if w.settings() != rulesText.FindString(settings) || len(w.texts) > 0 && len(secret) < minMaskKeyBytes {
 		return nil, ErrOtherSecret
 	}
-	was := &Table{Name: t.Name, Position: t.Position, Prefix: t.Prefix, Separator: t.Separator, pattern: t.pattern, withheld: w}
+	was := &Table{Name: t.Name, Position: t.Position, Prefix: t.Prefix, Separator: t.Separator, pattern: t.pattern, withheld: w,
+		fields: t.fields, unused: t.unused, whereFields: t.fieldsReadBy(w)}
 	was.withholdsStrays.Store(t.withholdsStrays.Load())
 	return was, nil
 }

@@ -1,8 +1,10 @@
 package tables
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -77,9 +79,61 @@ func GainsSource(before, after string) bool {
 	return was != is && Widens(before, after)
 }
 
+// Restates returns a check of whether the sources that columns have gained since some earlier definitions would change what a destination has of a row.
+// It is nil if they cannot. With values it is given a View, and compares the columns that were not null. Otherwise it compares the verdicts of the where.
+func (t *Table) Restates(earlier Definitions, values bool) func(key, value []byte) error {
+	was := &Table{Name: t.Name, Prefix: t.Prefix, Separator: t.Separator, pattern: t.pattern, Columns: slices.Clone(t.Columns), withheld: t.withheld}
+	var gained []int
+	for i, c := range t.Columns {
+		if definition := earlier[t.Name+"."+c.Name]; GainsSource(definition, c.Definition()) {
+			_, sources, _ := strings.Cut(definition, " from ")
+			was.Columns[i].paths, _ = parseSources(sources)
+			if !strings.HasPrefix(c.Source(), sources+sourceSeparator) {
+				gained = append(gained, i)
+			}
+		} else if definition == "" && c.KeyPart == 0 {
+			was.Columns[i].paths = c.paths[:1]
+		}
+	}
+	for column, definition := range earlier {
+		name, ours := strings.CutPrefix(column, t.Name+".")
+		_, sources, _ := strings.Cut(definition, " from ")
+		if paths, _ := parseSources(sources); ours && !values && !slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Name == name }) {
+			was.Columns = append(was.Columns, Column{Name: name, paths: paths}) // It is being dropped.
+		}
+	}
+	was.indexColumns()
+	sameVerdicts := slices.EqualFunc(was.whereFields, t.whereFields, func(a, b whereField) bool { return reflect.DeepEqual(a.standIns, b.standIns) })
+	if values && len(gained) == 0 || !values && sameVerdicts {
+		return nil
+	}
+	var before, after []Value
+	return func(key, value []byte) error {
+		if !values {
+			if (was.View(key, value) == nil) == (t.View(key, value) == nil) {
+				return nil
+			}
+			return fmt.Errorf("the where of %s reads a column's further source in place of a missing field, and would then judge the key %q otherwise than the sink has; "+
+				"name both fields in the where, as in (value.total ?? value.amount), and reload the table", t.Name, key)
+		}
+		before, _ = was.Row(before, key, value, false)
+		after, _ = t.Row(after, key, value, false)
+		for _, i := range gained {
+			if c := t.Columns[i]; !before[i].Null && (after[i].Null || !bytes.Equal(c.Type.AppendText(nil, before[i]), c.Type.AppendText(nil, after[i]))) {
+				return fmt.Errorf("with the sources %s, the column %s.%s would get another value for the key %q than the destination has given; "+
+					"put the new source last, or add a column with a new name and these sources", c.Source(), t.Name, c.Name, key)
+			}
+		}
+		return nil
+	}
+}
+
 // BothSources advises a user whose writers may have renamed the column's field.
 func (c Column) BothSources() string {
 	kind, sources, _ := strings.Cut(c.Definition(), " from ")
+	if c.Nullable {
+		kind += " null"
+	}
 	return fmt.Sprintf("if the field has been renamed, give the column both names (%s: %s from value.NEW_NAME or %s)", c.Name, kind, sources)
 }
 

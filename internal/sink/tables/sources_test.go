@@ -83,13 +83,14 @@ func TestAColumnMayGainSourcesAndLoseNone(t *testing.T) {
 
 func TestCheckFindsAFieldThatHasBeenRenamed(t *testing.T) {
 	for _, c := range []struct{ column, old, other, doubt string }{
-		{"bigint", `{"amount":1,"note":"x"}`, `{"total":1,"note":"x"}`, "only such rows have value.total"},
-		{"bigint", `{"amount":1}`, `{"amount":null,"total":1}`, "only such rows have value.total"},
-		{"bigint from value.due.net", `{"due":{"net":1}}`, `{"due":{"sum":1}}`, "only such rows have value.due.sum"},
-		{"bigint from value.due.net", `{"due":{"net":1}}`, `{"owed":{"net":1}}`, "only such rows have value.owed"},
+		{"bigint", `{"amount":1,"note":"x"}`, `{"total":1,"note":"x"}`, "unused: [value.total]"},
+		{"bigint", `{"amount":1}`, `{"amount":null,"total":1}`, "unused: [value.total]"},
+		{"bigint from value.due.net", `{"due":{"net":1}}`, `{"due":{"sum":1}}`, "unused: [value.due.sum]"},
+		{"bigint from value.due.net", `{"due":{"net":1}}`, `{"owed":{"net":1}}`, "unused: [value.owed.net]"},
 		{"bigint not null", `{"amount":1}`, `{"total":1}`, "not null from value.NEW_NAME or value.amount"},
-		{"bigint", `{"amount":1,"note":"x"}`, `{"note":"x"}`, ""},
-		{"bigint null", `{"amount":1}`, `{"total":1}`, ""},
+		{"bigint", `{"amount":1,"note":"x"}`, `{"note":"x"}`, `write "null"`},
+		{"bigint null", `{"amount":1,"note":"x"}`, `{"note":"x"}`, ""},
+		{"bigint null", `{"amount":1}`, `{"total":1}`, "the value has value.total"},
 		{"bigint from value.total or value.amount", `{"amount":1}`, `{"total":1}`, ""},
 	} {
 		set, err := parseOne("columns: {amount: " + c.column + "}")

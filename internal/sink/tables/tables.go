@@ -44,8 +44,9 @@ type Table struct {
 	keyParts    int    // The highest KeyPart of any column.
 	fields      *field // The paths of all columns that read the value, or nil.
 	slots       int    // One for each column, and then one for each source after a column's first.
-	unused      []FieldPath
+	unused      []fieldPath
 	withheld    *withholding // Or nil.
+	whereFields []whereField
 	// withholdsStrays is set on the table to which Lookup gives the keys that match no pattern, if any of its family withholds something or once did.
 	withholdsStrays atomic.Bool
 }
@@ -72,8 +73,8 @@ type Column struct {
 	// NotNull makes a missing or null field a misfit. The column is still null
 	// for a delete, unless it is a part of the key.
 	NotNull bool
-	// Nullable says that the file expects the field to be missing or null at any time. Only a ledger refuses that
-	// for a column which is neither NotNull nor Nullable. It is no part of the Definition, and so can always be changed.
+	// Nullable says that the file expects the field to be missing or null at any time. Without it only a row
+	// that is already stored may have a null. It is no part of the Definition, and so can always be changed.
 	Nullable bool
 	// KeyPart counts from 1, after the prefix. It is 0 for a field of the value.
 	KeyPart int
@@ -109,6 +110,7 @@ func newSet(all []*Table) *Set {
 
 func (t *Table) indexColumns() {
 	t.fields, t.slots = fieldTree(t.Columns)
+	t.whereFields = t.fieldsReadBy(t.withheld)
 	for _, c := range t.Columns {
 		t.keyParts = max(t.keyParts, c.KeyPart)
 	}

@@ -57,8 +57,13 @@ func parseCondition(text string) (*condition, error) {
 // errUndecided stands for the library's errors, which may quote a field.
 var errUndecided = errors.New("its table's where is neither true nor false for it, as when text is compared with a number, or a number is divided by zero")
 
-func (c *condition) matches(key, value []byte) (bool, error) {
-	result, err := expr.Run(c.program, variables{string(key), decode(bytes.TrimSpace(value))})
+func (c *condition) matches(key, value []byte, fields []whereField) (bool, error) {
+	value = bytes.TrimSpace(value)
+	decoded := decode(value)
+	for _, f := range fields {
+		f.fillIn(decoded, value)
+	}
+	result, err := expr.Run(c.program, variables{string(key), decoded})
 	matches, decided := result.(bool)
 	for _, cause := range []error{errQuotedNumber, errQuotedAmounts, errHugeNumber, errUnlikeTexts, errUnlikeVersions, errTextForArray} {
 		if errors.Is(err, cause) {

@@ -14,6 +14,9 @@ import (
 type reads struct {
 	// paths has each field that is not given a default with ??.
 	paths map[ast.Node][]step
+	// excused has those that are given one, and tested the nodes among paths whose presence it asks about.
+	excused [][]step
+	tested  []ast.Node
 	// ambiguous is an element such as value.stops[1], which is the second in Expr and the first in a column's source.
 	ambiguous *ast.MemberNode
 }
@@ -46,7 +49,18 @@ func (r *reads) Visit(node *ast.Node) {
 	case *ast.ChainNode:
 		extend(n.Node)
 	case *ast.BinaryNode:
+		for _, sides := range [][2]ast.Node{{n.Left, n.Right}, {n.Right, n.Left}} {
+			if _, isNil := sides[1].(*ast.NilNode); isNil {
+				r.tested = append(r.tested, sides[0])
+			}
+		}
+		if n.Operator == "in" {
+			r.tested = append(r.tested, n)
+		}
 		if n.Operator == "??" {
+			if path, ofValue := r.paths[n.Left]; ofValue {
+				r.excused = append(r.excused, path)
+			}
 			delete(r.paths, n.Left)
 		} else if path, ofValue := r.paths[n.Right]; n.Operator == "in" && ofValue && len(path) == 0 {
 			member(n.Right, n.Left)

@@ -255,7 +255,7 @@ func (t *Table) View(key, value []byte) []byte {
 		return []byte(withheldPrefix + errNotJSON.Error())
 	}
 	if w.where != nil {
-		if matches, err := w.where.matches(key, value); err != nil {
+		if matches, err := w.where.matches(key, value, t.whereFields); err != nil {
 			return []byte(withheldPrefix + err.Error())
 		} else if !matches {
 			return nil
