@@ -134,6 +134,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [closing-a-period](closing-a-period.md): how a close avoided reading the whole table, and why it reads it again.
 - [reloading-a-table](reloading-a-table.md): slices between the changes, and rules that change at one moment, so that a restored ledger bills the same.
 - [closing-as-changes-arrive](closing-as-changes-arrive.md): lanes, seals and a pass in the background, and the verdicts that they share with a close that reads everything.
+- [a-storm-of-orders](a-storm-of-orders.md): the random test that mixes a ledger's orders with restores, and what it lacks.
 - [receipts-for-closed-periods](receipts-for-closed-periods.md): what the cluster keeps of each close, how it stays small, and why no period closes again unchecked.
 - [one-record-for-a-sink](one-record-for-a-sink.md): a sink's definition and pause in control, and what the record has yet to replace.
 - [iceberg-without-deletes](iceberg-without-deletes.md): tables that any engine can read, at the cost of a rewrite in each commit.
