@@ -36,7 +36,7 @@ So are a function whose `BEGIN ATOMIC` body follows the table to its new name, a
 ## Wrong guesses
 
 - We first waited by `VACUUM`, as for a new column. That waits for every open writer too. In one test with nineteen sinks in a database, first loads stood behind other sinks' transactions for three minutes.
-  So we used `VACUUM` only if the server had standbys. But [it may have one that it does not know of](bugs/an-unseen-standby-showed-an-unloaded-table.md), and the sink again always waits in that way.
+  So we used `VACUUM` only if the server had standbys. But [it may have one that it does not know of](bugs/an-unseen-standby-showed-an-unloaded-table.md), so the sink now gives it three seconds otherwise.
 - `to_regclass` after the advisory lock still gave the old name, and stopped a partition in three tests. It takes no lock, and so does not read the catalog's invalidations. The look-up now queries `pg_class`.
 
 ## What it costs

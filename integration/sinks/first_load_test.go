@@ -318,6 +318,15 @@ func TestAFunctionOrAParentThatWouldShowAPartIsRefusedWithAWayForward(t *testing
 
 func TestAStandbyThatTheServerCannotSeeShowsNoOldSnapshotAnUnloadedTable(t *testing.T) {
 	t.Parallel()
+	for name, beside := range map[string]string{"alone": ``, "beside a long writer": `BEGIN; SELECT pg_current_xact_id()`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			loadUnseenByAStandby(t, beside)
+		})
+	}
+}
+
+func loadUnseenByAStandby(t *testing.T, beside string) {
 	primary := outside.StartPostgres(t)
 	h := halved{t, startLab(t), primary.URL}
 	for i := range 20 {
@@ -335,6 +344,7 @@ func TestAStandbyThatTheServerCannotSeeShowsNoOldSnapshotAnUnloadedTable(t *test
 	setLink("")
 	standby.waitFor(`NOT EXISTS (SELECT FROM pg_stat_wal_receiver)`)
 	h.waitFor(`NOT EXISTS (SELECT FROM pg_stat_replication)`)
+	h.session(beside)
 	h.load(0)
 	h.load(1)
 	setLink(link)
@@ -346,7 +356,8 @@ func TestAStandbyThatTheServerCannotSeeShowsNoOldSnapshotAnUnloadedTable(t *test
 		defer fresh.Close(t.Context())
 		return fresh.QueryRow(t.Context(), `SELECT FROM loads LIMIT 1`).Scan()
 	})
-	if count, err := h.count(report, "loads"); err == nil && count != 20 {
-		t.Errorf("the report counts %d of 20 rows", count)
+	source := map[bool]string{true: "loads", false: "(TABLE loads)"}[beside == ""] // Only VACUUM stops a COPY of the table itself.
+	if copied, err := report.PgConn().CopyTo(t.Context(), io.Discard, `COPY `+source+` TO STDOUT`); err == nil && copied.RowsAffected() != 20 {
+		t.Errorf("the report has %d of 20 rows", copied.RowsAffected())
 	}
 }

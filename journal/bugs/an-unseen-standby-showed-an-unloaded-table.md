@@ -6,6 +6,10 @@
 
 **Cause.** The sink ran the `VACUUM` that makes standbys end old snapshots only if a standby was connected or had a slot. It inferred from a missing row that there was none.
 
-**Fix.** It always runs it, and the other way of waiting is gone. So the rename now also waits for older transactions that only write, such as those of other sinks in the same database.
+**Fix.** It always runs the `VACUUM`, and waits up to three seconds for that to take effect if it knows of no standby. And on a standby, the table's statistics fail any query whose snapshot is from before the table had its name.
+
+**Our first fix** waited for the `VACUUM` without a limit. A tester showed that a long writer in any database of the server then stopped all of the sink's tables.
+
+**What is left.** A plain `COPY TABLE TO` makes no plan. So it can still give a part of the rows, in an old transaction on such a standby, if a long writer was open as the load ended.
 
 **Test.** `TestAStandbyThatTheServerCannotSeeShowsNoOldSnapshotAnUnloadedTable`.

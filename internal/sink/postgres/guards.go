@@ -57,11 +57,14 @@ const (
 // evaluates the immutable parts of the table's statistics for each plan, and a new column discards all earlier plans.
 // The transaction that adds a column makes plans too, before its snapshot shows that column. It holds the table's lock, so
 // an alterer that has not ended is the caller, or one of its subtransactions. The shifts give that id of 32 bits its epoch.
+// On a standby it also fails if the table has its own name, and had not in the snapshot, which may have only a part of its load.
 const checkSnapshot = `DECLARE
 	alterer xid := (SELECT xmax FROM pg_class WHERE oid = $1 AND pg_describe_object(tableoid, oid, relnatts + 1) IS NOT NULL);
 	own bigint;
 BEGIN
-	IF alterer IS NULL THEN
+	IF pg_is_in_recovery() AND strpos($1::text, '"` + hiddenPrefix + `') = 0 AND NOT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND NOT starts_with(relname, '` + hiddenPrefix + `')) THEN
+		RAISE EXCEPTION 'the table % has been loaded since this query or its transaction began', $1 USING ERRCODE = 'serialization_failure', HINT = 'Run it again.';
+	ELSIF alterer IS NULL THEN
 		RETURN 0;
 	END IF;
 	own := pg_current_xact_id_if_assigned()::text;

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -282,23 +283,36 @@ func (w *writer) show(ctx context.Context, t *table) error {
 	return err
 }
 
+// unseenStandbyPatience is how long a rename waits for VACUUM if the server knows of no standby.
+const unseenStandbyPatience = 3 * time.Second
+
 // awaitSnapshotsOfLoad returns once no snapshot is left that has only a part of these tables. A rename shows to those too.
-// Only VACUUM reaches the snapshots on standbys, and the server may have one that it does not know of.
+// Only VACUUM reaches the snapshots on standbys, but it waits for every writer of the server, in any database. So unless
+// a standby is known it gets only a moment, and checkSnapshot fails the queries on one that it has not reached.
 func (w *writer) awaitSnapshotsOfLoad(ctx context.Context, loaded []*table) error {
 	var names []string
 	for _, t := range loaded {
 		names = append(names, t.rows.hidden().String())
 	}
 	var after string
-	var written bool // A table that has never had a row is the same in every snapshot.
+	var written, hasStandbys bool // A table that has never had a row is the same in every snapshot.
 	err := w.conn.QueryRow(ctx, `SELECT pg_current_xact_id()::xid::text,
-		EXISTS (SELECT FROM unnest($1::text[]) n, LATERAL (SELECT to_regclass(n) UNION SELECT relid FROM pg_partition_tree(to_regclass(n))) r (id) WHERE pg_relation_size(id) > 0)`,
-		names).Scan(&after, &written)
+		EXISTS (SELECT FROM unnest($1::text[]) n, LATERAL (SELECT to_regclass(n) UNION SELECT relid FROM pg_partition_tree(to_regclass(n))) r (id) WHERE pg_relation_size(id) > 0),
+		EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL) OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')`,
+		names).Scan(&after, &written, &hasStandbys)
+	if err == nil && written && hasStandbys {
+		err = w.checkMayVacuum(ctx)
+	}
 	if err != nil || !written {
 		return err
 	}
-	return w.awaitOldSnapshots(ctx, "the loaded tables wait for the transactions that began before the load ended", func(ctx context.Context) (gone bool, err error) {
-		err = w.conn.QueryRow(ctx, `SELECT age(relfrozenxid) < age($1::text::xid) FROM pg_class WHERE oid = $2::text::regclass`, after, w.d.sql("{progress}")).Scan(&gone)
-		return gone, err
+	began := time.Now()
+	var readers []string // The transactions that have had a snapshot at every look.
+	return w.awaitOldSnapshots(ctx, "the loaded tables wait for the transactions that began before the load ended", func(ctx context.Context) (vacuumed bool, err error) {
+		err = w.conn.QueryRow(ctx, `SELECT age(relfrozenxid) < age($2::text::xid), ARRAY(SELECT virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)
+			WHERE datname = current_database() AND backend_xmin IS NOT NULL AND usesysid IS NOT NULL AND application_name <> current_setting('application_name')
+			AND virtualxid = virtualtransaction AND ($1::text[] IS NULL OR virtualxid = ANY($1))) FROM pg_class WHERE oid = $3::text::regclass`,
+			readers, after, w.d.sql("{progress}")).Scan(&vacuumed, &readers)
+		return vacuumed || !hasStandbys && len(readers) == 0 && time.Since(began) > unseenStandbyPatience, err
 	})
 }

@@ -81,8 +81,7 @@ func (w *writer) mayReveal(ctx context.Context) (may bool, err error) {
 	return may, err
 }
 
-// awaitOldSnapshots returns once gone, which goes by the age of the table of progress, is true. It must be called outside a transaction.
-func (w *writer) awaitOldSnapshots(ctx context.Context, warning string, gone func(context.Context) (bool, error)) error {
+func (w *writer) checkMayVacuum(ctx context.Context) error {
 	var mayVacuum bool
 	err := w.conn.QueryRow(ctx, `SELECT pg_has_role(relowner, 'USAGE') OR pg_has_role(datdba, 'USAGE') FROM pg_class c, pg_database
 		WHERE c.oid = $1::text::regclass AND datname = current_database()`, w.d.sql("{progress}")).Scan(&mayVacuum)
@@ -92,6 +91,11 @@ func (w *writer) awaitOldSnapshots(ctx context.Context, warning string, gone fun
 	if !mayVacuum { // VACUUM would only warn.
 		return sink.Fatal(errors.New(w.d.sql("to finish a load or to add columns, the sink must vacuum {progress}; give it to the sink's role with ALTER TABLE ... OWNER TO, and start the sink again")))
 	}
+	return nil
+}
+
+// awaitOldSnapshots returns once gone, which goes by the age of the table of progress, is true. It must be called outside a transaction.
+func (w *writer) awaitOldSnapshots(ctx context.Context, warning string, gone func(context.Context) (bool, error)) error {
 	if _, err := w.conn.Exec(ctx, outlastDeferredCleanup); err != nil {
 		return err
 	}
