@@ -3,6 +3,7 @@
 package sinks
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -73,6 +74,30 @@ func TestATableRetiresAtOneTimeInAllPartitionsAndCanThenBeDropped(t *testing.T) 
 			ahead.kill()
 			stalled.kill()
 			r.sink("--partitions=2", "--until", l.now(t).String()).exits(0, "")
+		})
+	}
+}
+
+func TestATableThatIsGoneRetiresAtOnce(t *testing.T) {
+	t.Parallel()
+	shared := startLab(t)
+	for _, name := range []string{"topic", "search", "lake"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := shared
+			flags, _ := reloadedKinds[name](t, &l, name, false)
+			r := newReloadTrial(t, l, name, 10, append(flags, "--partitions=2")...)
+			// An index of the lowest prefix has the progress.
+			must(t, os.WriteFile(r.file, fmt.Appendf(nil, `tables: {%[1]s_invoices: {prefix: %[1]s/invoice/}, %[1]s_bids: {prefix: %[1]s/bid/}}`, name), 0o600))
+			sync := func() process { return r.sink("--until", l.now(t).String()) }
+			sync().exits(0, "")
+			dropsInvoices[name](t, flags)
+			l.commit(t, r.key(1), invoiceOf(2), name+"/bid/1", `{}`)
+			sync().exits(1, "")
+			r.order(0, "retire")
+			sync().exits(0, "")
+			r.awaitDone()
+			sync().exits(0, "")
 		})
 	}
 }

@@ -111,6 +111,7 @@ func (r *runner) open(ctx context.Context) (w Writer, _ Progress, _ error) {
 		Resend:       slices.Concat(r.loads.resends(), r.reloads.mends()),
 		Reloads:      r.reloads.plan,
 		Receipts:     auditor{r.source, r.reporter, r.stored}.SinkLedger,
+		retiring:     slices.DeleteFunc(slices.Clone(r.orders), func(o client.SinkReload) bool { return !o.Retire }),
 		HasLetter:    func(key []byte) bool { return len(r.deadLetters.letters.of(Escaped(key))) > 0 },
 		Refuse:       func(c client.Change, reason error) error { return r.deadLetters.refuse(ctx, w, c, reason) },
 		Unwanted:     r.discards.orders.versions,

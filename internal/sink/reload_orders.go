@@ -326,3 +326,20 @@ func (j *job) mayDropRetired(p Progress, table string) bool {
 		return strings.HasPrefix(prefix, string(t.Prefix)) || strings.HasPrefix(string(t.Prefix), prefix)
 	})
 }
+
+// Retires reports whether a table has an order to retire, and p does not yet leave it alone.
+func (s Session) Retires(p Progress, table string) bool {
+	return p.has(table) && !p.LeavesAlone(table) && (p.HasRetired(table) || len(s.retiring.untaken(p, table)) > 0)
+}
+
+// RetireLost returns p for a destination that has lost a table which Retires. Nothing is left that its last changes could complete.
+func (s Session) RetireLost(p Progress, table string) Progress {
+	order, since := p.Reloads[table].Order, maps.Clone(p.Since)
+	for _, o := range s.retiring.untaken(p, table) {
+		order = o.Ordered
+	}
+	p = p.Without(table)
+	p.Reloads = laterReloads(p.Reloads, map[string]Reload{table: {Order: order, Retires: true, At: p.Checkpoint}})
+	p.Since[table] = cmp.Or(since[table], p.Checkpoint)
+	return p
+}

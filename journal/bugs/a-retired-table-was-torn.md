@@ -23,4 +23,6 @@ A log with one partition needs no lease, and takes the order's time or its check
 - OpenSearch moves its progress in the two steps that `--drop` already had.
 - Iceberg publishes the table once more unless it is gone, since the last copy may have died before it showed the last changes.
 
+A tester of this fix found that it had closed a way out. If the topic or index was deleted first, the table could never reach its time, and `--resend` was refused. A table that is gone now retires at the stored checkpoint. Loading it again, only to retire it, would have brought back what somebody had deleted. The test is `TestATableThatIsGoneRetiresAtOnce`.
+
 **Test.** `TestATableRetiresAtOneTimeInAllPartitionsAndCanThenBeDropped`, with a stalled partition, in five kinds.

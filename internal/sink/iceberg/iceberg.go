@@ -134,7 +134,13 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		w.Close()
 		return nil, sink.Progress{}, d.judge(err)
 	}
-	return w, w.own().Progress, nil
+	p := w.own().Progress
+	for _, t := range w.byPosition {
+		if !slices.Contains(w.tables, t) && s.Retires(p, t.Name) {
+			p = s.RetireLost(p, t.Name)
+		}
+	}
+	return w, p, nil
 }
 
 func (w *writer) open(ctx context.Context) (err error) {
@@ -177,10 +183,10 @@ func (w *writer) open(ctx context.Context) (err error) {
 	return cmp.Or(w.session.Admit(w.own().Progress), w.checkSiblings(), w.eachTable(w.checkEdit))
 }
 
-// leaveDropped passes over the retired tables that the user has dropped. Any other may still lack the snapshot of its last changes.
+// leaveDropped passes over the tables that retire, and that the user has dropped. Any other may still lack the snapshot of its last changes.
 func (w *writer) leaveDropped(ctx context.Context) error {
 	for _, t := range w.byPosition {
-		if !w.own().Progress.LeavesAlone(t.Name) {
+		if p := w.own().Progress; !p.LeavesAlone(t.Name) && !w.session.Retires(p, t.Name) {
 			continue
 		}
 		if found, err := w.catalog.load(ctx, catalogName(t.Name)); err != nil {

@@ -148,6 +148,14 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err := s.Admit(stored.Progress); err != nil {
 		return nil, sink.Progress{}, err
 	}
+	for _, t := range d.all.Tables {
+		if !s.Retires(stored.Progress, t.Name) {
+			continue
+		}
+		if err := d.findAlias(ctx, t); status(err) == http.StatusNotFound {
+			stored.Progress = s.RetireLost(stored.Progress, t.Name)
+		}
+	}
 	d.set = d.all.Without(func(table string) bool { return stored.LeavesAlone(table) && table != at.home.Name })
 	for _, t := range d.set.Tables {
 		if stored.CellsChecked {
