@@ -12,7 +12,7 @@ We had [chosen this](../the-log-of-decisions.md) for its availability, and overl
 - An open segment is dropped once it is settled. So nobody is awaited unless some part is really in doubt.
 - The way out for a node that is lost for good is the usual one: an empty node at its place. That may be a second lost disk, so a timeline then begins, and positions are checked.
 - A segment that has ended is awaited in the same way if the oracle lacks its batches. That had the same five seconds.
-- A node that has caught up counted as sound before it had synced what it was sent. It now counts only afterwards.
+- A node that has caught up counted as sound before it had synced what it was sent. It now counts only afterwards, and `status` gives that reason, where it used to blame the node's address.
 
 **Options that lost.** The oracle could answer at once with the stamps that it does find. But any part in doubt holds the checkpoint, so that would only free some keys, and it needs a second rule of durability. It could also ask the capture nodes for their stamps, but they can show only that a stamp exists, and never that it does not.
 

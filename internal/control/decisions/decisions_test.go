@@ -107,7 +107,7 @@ func TestAStampOutlastsOneLostDiskHoweverLongItsOtherHolderIsAway(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			inRig(t, func(r *rig) {
 				d, next := r.doubtful(harm)
-				time.Sleep(time.Minute)
+				time.Sleep(3 * longInquest)
 				later := sequence.Verdict{Later: true}
 				if got := <-next.ask(d); got[0] != later || !slices.Equal(Awaited(r.latest()), []string{"0"}) {
 					r.Fatalf("the verdict is %+v, and the oracle waits for %q", got[0], Awaited(r.latest()))
@@ -121,7 +121,7 @@ func TestAStampOutlastsOneLostDiskHoweverLongItsOtherHolderIsAway(t *testing.T) 
 				if r.nodes[1].keeper.Whole() {
 					r.Error("the node with the lost disk counts as sound")
 				}
-				time.Sleep(time.Minute)
+				time.Sleep(3 * longInquest)
 				r.nodes[0].start()
 				r.settle()
 				if got := <-next.ask(d); got[0].Commit != d.commit || Awaited(r.latest()) != nil || !r.nodes[1].keeper.Whole() {
@@ -144,7 +144,7 @@ func TestAStampOfASegmentThatHasEndedIsAwaitedToo(t *testing.T) {
 		b.start()
 		c.heal()
 		next := c.claim()
-		time.Sleep(time.Minute)
+		time.Sleep(3 * longInquest)
 		if got := <-next.ask(d); !got[0].Later {
 			r.Fatalf("the verdict is %+v", got[0])
 		}
@@ -158,7 +158,7 @@ func TestAStampOfASegmentThatHasEndedIsAwaitedToo(t *testing.T) {
 func TestAnAwaitedNodeThatComesBackEmptyEndsTheWaitAndTheTimeline(t *testing.T) {
 	inRig(t, func(r *rig) {
 		d, next := r.doubtful(oldDisk)
-		time.Sleep(time.Minute)
+		time.Sleep(3 * longInquest)
 		r.nodes[0].disk = vfs.NewCrashableMem()
 		r.nodes[0].start()
 		next.expect(d, sequence.Verdict{Unsure: true})
@@ -171,7 +171,7 @@ func TestAnAwaitedNodeThatComesBackEmptyEndsTheWaitAndTheTimeline(t *testing.T) 
 func TestNobodyIsAwaitedForASegmentWithNoPartInDoubt(t *testing.T) {
 	inRig(t, func(r *rig) {
 		_, next := r.doubtful(oldDisk)
-		time.Sleep(time.Minute)
+		time.Sleep(3 * longInquest)
 		r.change(func(record *pb.OracleRecord) {
 			record.Timelines = timeline.Chain(record.Timelines).Raise(next.epoch.Floor, 0)
 			next.keeper.Tend(record, 0)

@@ -12,6 +12,7 @@ import (
 // hearsAll is the Listener of a test's node, whose address for clients is its peer address.
 type hearsAll struct{ *Quorum }
 
+func (hearsAll) HasLog() bool                                        { return true }
 func (hearsAll) HearsOracle() bool                                   { return true }
 func (hearsAll) CheckDir() error                                     { return nil }
 func (hearsAll) HearsStores() []uint64                               { return nil }
@@ -43,6 +44,7 @@ func TestTheRollNamesANodeThatCouldNotGoOnWithEachOther(t *testing.T) {
 		"":                                   func([]string, []attendance) {},
 		"does not reach peer address c:1":    func(_ []string, a []attendance) { a[0].Reaches = peers[:2] },
 		"peer address b:1 does not find it":  func(_ []string, a []attendance) { a[1].Finds = []uint64{3} },
+		"its copy of the log":                func(_ []string, a []attendance) { a[0].HearsOracle, a[0].LacksLog = false, true },
 		"the oracle does not reach it":       func(_ []string, a []attendance) { a[0].HearsOracle = false },
 		"does not keep up":                   func(_ []string, a []attendance) { a[0].Behind = true },
 		"does not hear store 2":              func(_ []string, a []attendance) { a[0].Stores = []uint64{1, 3} },
