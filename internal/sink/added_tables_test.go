@@ -38,17 +38,19 @@ func TestANewTableIsHeldForEveryPartitionBeforeItIsStored(t *testing.T) {
 	earlier := Progress{Version: ProgressVersion, Schema: (&memory{tables: parse(t, others)}).Needs().Schema, Since: map[string]client.Timestamp{"a": 0}, Checkpoint: last}
 	behind, cfg := earlier, testConfig()
 	behind.Checkpoint, cfg.Tables, cfg.Keys.Partition.Of = first, parse(t, others+", rows: {prefix: row/, value: any}"), 2
-	for horizon, want := range map[client.Timestamp][]string{first: {cfg.Name + ".0", cfg.Name + ".1"}, last: nil} {
+	for _, horizon := range []client.Timestamp{first, last} {
 		var held []string
 		ld := &loads{job: newJob(cfg, (&memory{tables: cfg.Tables}).Needs()), source: &source{read: func(ctx context.Context, o client.Options) (reader, error) {
-			if isNew := slices.ContainsFunc(o.Keys.Prefixes, func(p []byte) bool { return string(p) == "row/" }); isNew && *o.From < horizon {
-				return nil, &client.ResumeTooOldError{Horizon: horizon}
-			} else if isNew && o.Consumer != "" {
+			isNew := slices.ContainsFunc(o.Keys.Prefixes, func(p []byte) bool { return string(p) == "row/" })
+			if isNew {
 				held = append(held, o.Consumer)
+			}
+			if isNew && *o.From < horizon {
+				return nil, &client.ResumeTooOldError{Horizon: horizon}
 			}
 			return new(scriptedFeed).read(ctx, o)
 		}}}
-		if err := ld.holdAddedTables(t.Context(), earlier, map[uint32]Progress{1: behind}); !slices.Equal(held, want) || (err == nil) != (want != nil) {
+		if err := ld.holdAddedTables(t.Context(), earlier, map[uint32]Progress{1: behind}); !slices.Equal(held, []string{cfg.Name + ".0", cfg.Name + ".1"}) || (err == nil) != (horizon == first) {
 			t.Errorf("with the horizon at %s, the table is held for %v: %v", horizon, held, err)
 		}
 	}
