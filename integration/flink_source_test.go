@@ -116,6 +116,9 @@ func TestFlinksSourceIsRightAtItsEdges(t *testing.T) {
 	if at := flink.printed("snapshot"); at[0] != at[1] {
 		t.Errorf("a job that restarts without a checkpoint takes its snapshots at %q, and misses the deletes in between", at[:2])
 	}
+	if unheld := flink.printed("unheld")[0]; !strings.Contains(unheld, "cannot hold the job's history") {
+		t.Errorf("a job whose name is refused has ended with %q", unheld)
+	}
 	if later := flink.printed("later")[0]; !strings.Contains(later, "lacks their partitions") {
 		t.Errorf("with a later until, a job that lacks a partition has ended with %q", later)
 	}

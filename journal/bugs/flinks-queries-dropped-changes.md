@@ -10,7 +10,7 @@
 | A restart before the first checkpoint lost a delete | The enumerator chose a later present | The start is chosen when the job is built |
 | After a savepoint, a later `until` left one partition unread | Flink keeps no state of a finished subtask | A subtask finishes only once the enumerator has recorded that, and another `until` is then refused |
 | `'INV '` also read `INVENTORY/` | Flink trims a list option, and reads it as YAML | It is a plain string. What looks like a list is refused |
-| A second query of a table released a stopped job's history | Both had one name | Each job has an id in its state, which ends its name |
+| A second query of a table released a stopped job's history | Both had one name | Each job has an id in its state, which ends its name. A job whose name is refused fails, where our first fix only logged that |
 | An amount was rounded, or taken for null if it was too large, and so was a renamed field | Flink's JSON format | The source reads decimals as text, and fails unless they fit. The manual's tables fail on a missing field |
 
 | Other ways | Why they lost |

@@ -65,6 +65,9 @@ public final class Edges {
       end(job);
     }
 
+    RangefeedSource<Write> unheld = RangefeedSource.at(args[0]).prefix("rows/").consumer("n".repeat(1000)).build();
+    System.out.println("unheld\t" + end(submit(unheld, 1, WatermarkStrategy.noWatermarks(), null)));
+
     // The quiet partition's subtask finishes, while the busy one's is held up.
     StreamExecutionEnvironment flink = environment(2, null);
     flink.fromSource(backlog.build(), WatermarkStrategy.noWatermarks(), "source").uid("source").filter(write -> {

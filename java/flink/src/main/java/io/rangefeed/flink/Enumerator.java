@@ -1,5 +1,6 @@
 package io.rangefeed.flink;
 
+import io.rangefeed.FeedException;
 import io.rangefeed.Position;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -72,8 +73,8 @@ final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
   private Position unheld;
   /** The lowest stored timestamp, once every partition has one. */
   private volatile long needed;
-  /** Only the thread that calls the cluster uses it. */
-  private long held;
+  /** Only the thread that calls the cluster changes it. */
+  private volatile long held;
 
   Enumerator(Settings settings, SplitEnumeratorContext<Partition> context, State state) {
     this.settings = settings;
@@ -96,8 +97,11 @@ final class Enumerator implements SplitEnumerator<Partition, Enumerator.State> {
     context.callAsync(this::hold, this::noteHold, HOLD_EVERY_MS, HOLD_EVERY_MS);
   }
 
+  /** A job must not run on without the hold that it has asked for. If only its checkpoint is too old, a later one may do. */
   private void noteHold(Void none, Throwable failure) {
-    if (failure != null) {
+    if (held == 0 && failure instanceof FeedException refusal && !refusal.code().equals(FeedException.RESUME_TOO_OLD)) {
+      throw new FlinkRuntimeException("cannot hold the job's history under the name " + settings.holder(id) + ": " + failure.getMessage(), failure);
+    } else if (failure != null) {
       LOG.warn("cannot move the hold of the consumer {}, so the cluster keeps more history than the job needs, or less", settings.holder(id), failure);
     }
   }
