@@ -5,21 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
-
-// readWithoutTimeout runs queries in the open transaction, and leaves its statement_timeout as it was.
-func (w *writer) readWithoutTimeout(ctx context.Context, batch *pgconn.Batch) ([]*pgconn.Result, error) {
-	if _, err := w.conn.Exec(ctx, `SAVEPOINT untimed; SET LOCAL `+timeoutSetting+` = 0`); err != nil {
-		return nil, err
-	}
-	batch.ExecParams(`ROLLBACK TO untimed`, nil, nil, nil, nil)
-	batch.ExecParams(`RELEASE untimed`, nil, nil, nil, nil)
-	return w.conn.PgConn().ExecBatch(ctx, batch).ReadAll()
-}
 
 // checkClosedKeepValues comes before a column that has gained a source is filled in again.
 func (w *writer) checkClosedKeepValues(ctx context.Context, r relation) error {
