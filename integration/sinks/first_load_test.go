@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A halved sink has two partitions, and 20 rows to load for each of the tables loads and stops.
@@ -318,15 +319,26 @@ func TestAFunctionOrAParentThatWouldShowAPartIsRefusedWithAWayForward(t *testing
 
 func TestAStandbyThatTheServerCannotSeeShowsNoOldSnapshotAnUnloadedTable(t *testing.T) {
 	t.Parallel()
-	for name, beside := range map[string]string{"alone": ``, "beside a long writer": `BEGIN; SELECT pg_current_xact_id()`} {
+	for name, beside := range map[string]string{"alone": ``, "beside a long writer": longWriter} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			loadUnseenByAStandby(t, beside)
+			loadUnseenByAStandby(t, beside, map[bool]string{true: "loads", false: "(TABLE loads)"}[beside == ""])
 		})
 	}
 }
 
-func loadUnseenByAStandby(t *testing.T, beside string) {
+func TestAStandbyThatTheServerCannotSeeCopiesNoUnloadedTableBesideALongWriter(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A standby of PostgreSQL that the server does not know of can copy a part of a new table", "the report has 0 of 20 rows") {
+		return
+	}
+	loadUnseenByAStandby(t, longWriter, "loads")
+}
+
+const longWriter = `BEGIN; SELECT pg_current_xact_id()`
+
+// loadUnseenByAStandby runs some statements beside the load, and then has an old transaction on the standby copy a source.
+func loadUnseenByAStandby(t *testing.T, beside, source string) {
 	primary := outside.StartPostgres(t)
 	h := halved{t, startLab(t), primary.URL}
 	for i := range 20 {
@@ -356,7 +368,6 @@ func loadUnseenByAStandby(t *testing.T, beside string) {
 		defer fresh.Close(t.Context())
 		return fresh.QueryRow(t.Context(), `SELECT FROM loads LIMIT 1`).Scan()
 	})
-	source := map[bool]string{true: "loads", false: "(TABLE loads)"}[beside == ""] // Only VACUUM stops a COPY of the table itself.
 	if copied, err := report.PgConn().CopyTo(t.Context(), io.Discard, `COPY `+source+` TO STDOUT`); err == nil && copied.RowsAffected() != 20 {
 		t.Errorf("the report has %d of 20 rows", copied.RowsAffected())
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/kvtest"
+	"github.com/rangefeed/rangefeed/internal/lab/note"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -105,7 +106,7 @@ func TestALedgersAnswersOutlastOrdersAndRestores(t *testing.T) {
 			}
 			s.random.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 			for _, step := range steps {
-				t.Log(step.name)
+				note.Printf(t, "%s", step.name)
 				s.write(3)
 				step.take()
 				switch s.write(3); s.random.IntN(3) {
@@ -221,7 +222,7 @@ func (s *storm) catchUp(flags ...string) {
 		default:
 			s.Fatalf("the sink has ended with %v, and gives no way forward:\n%s", err, p.output())
 		}
-		s.Logf("following the advice of: %.300s", said)
+		note.Printf(s, "following the advice of: %.300s", said)
 		isNewest = false
 	}
 	s.Fatal("the errors' advice leads nowhere")

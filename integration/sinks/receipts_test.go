@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestARestoredLedgerKeepsTheSourceOfANewerColumn(t *testing.T) {
@@ -45,6 +46,31 @@ func TestARestoredLedgerKeepsTheSourceOfANewerColumn(t *testing.T) {
 	sync(", fee: bigint from value.amount", until).exits(1, `with the column fees_invoices.fee as "bigint from value.miles"`)
 	sync(", fee: bigint from value.miles", until).exits(0, "")
 	if again := fees(); again != given {
+		t.Errorf("the closed period's fees were %s, and are now %s", given, again)
+	}
+}
+
+// The backup is given another id, of which the cluster has no record.
+func TestARestoredLedgerKeepsTheSourceOfANewerColumnThoughTheClusterHasLostIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A restored ledger does not check a newer column if the cluster has lost its record too", "the closed period's fees were") {
+		return
+	}
+	l := startSplitLab(t, "", "--history", "--period", "1s")
+	l.commit(t, "invoice/1", `{"amount":10,"miles":3}`)
+	l.sink("live", "--until", l.now(t).String()).exits(0, "")
+	l.sink("live", "--until", l.now(t).Add(2*time.Second).String()).exits(0, "")
+	l.copyDatabase("live", "restored")
+	_, err := connect(t, l.server+"restored").Exec(t.Context(), `UPDATE billing_progress SET progress = progress || '{"orders_from": "1"}'`)
+	must(t, err)
+	fees := func(database, source string) (sum string) {
+		l.args[len(l.args)-1] = tablesFile(t, `tables: {invoices: {pattern: "invoice/{id}", columns: {fee: bigint from value.`+source+`}}}`)
+		if l.sink(database, "--until", "0").Wait() == nil {
+			must(t, connect(t, l.server+database).QueryRow(t.Context(), `SELECT sum(fee)::text FROM invoices_as_of((SELECT max(period_end) FROM billing_closed_periods))`).Scan(&sum))
+		}
+		return sum
+	}
+	if given, again := fees("live", "miles"), fees("restored", "amount"); again != "" && again != given {
 		t.Errorf("the closed period's fees were %s, and are now %s", given, again)
 	}
 }
