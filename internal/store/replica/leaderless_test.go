@@ -34,7 +34,10 @@ func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T
 
 func TestASnapshotDoesNotSkipASplitThatIsInTheLog(t *testing.T) {
 	t.Parallel()
-	for _, missed := range []struct{ terms, splitsInEach int }{{0, 0}, {1, 20}, {20, 1}} {
+	for _, missed := range []struct {
+		terms, splitsInEach int
+		delta               bool
+	}{{0, 0, false}, {1, 20, false}, {20, 1, false}, {0, 0, true}, {1, 20, true}, {20, 1, true}} {
 		c := newRig(t, 3)
 		kept := c.put("z")
 		c.run(time.Second)
@@ -52,6 +55,7 @@ func TestASnapshotDoesNotSkipASplitThatIsInTheLog(t *testing.T) {
 			c.lead("a", 4-c.leader("a").id)
 		}
 		leader := c.leader("a")
+		leader.host.fifth = func() bool { return missed.delta }
 		snapshot := leader.host.OpenSnapshot(c.transferOf(leader, "a", 2))
 		if c.must(follower.install(snapshot)); follower.replica("z") == nil || !slices.Contains(follower.versions("z"), kept) {
 			t.Errorf("%+v: the follower acknowledged the split, and then threw the new range away", missed)

@@ -77,7 +77,7 @@ func TestAStoreThatReturnsWithAnOldDiskIsToldSoAndNotListenedTo(t *testing.T) {
 // leaveBehind makes the leader forget the entries that an isolated store lacks.
 func (c *rig) leaveBehind() {
 	for _, n := range c.running() {
-		n.host.limits.LogBytes = 0
+		n.host.limits.LogBytes, n.host.fifth = 0, func() bool { return false } // The snapshots are whole. See delta_test.go for the others.
 	}
 	c.run(time.Second)
 }
@@ -130,7 +130,6 @@ func TestAProposalThatASnapshotSkipsHasAnUnknownOutcome(t *testing.T) {
 	c.link(2, 1).cut, c.link(3, 1).cut = true, true
 	prewrite := old.submit(c.client().prewrite("k"))
 	c.replace(old, "k")
-	c.leader("k").host.fifth = func() bool { return false } // For a delta it would first apply its own log.
 	c.put("l")
 	c.leaveBehind()
 	c.heal()

@@ -114,13 +114,13 @@ func TestRefusalsOfAppendsThatWereUnderWayDrawOneCopy(t *testing.T) {
 	frame, err := peers.DecodeFrame(out.frames[0])
 	c.must(err)
 	frame.Messages = nil
-	out.frames[0], out.held, back.held = frame.Encode(), false, true
-	c.settle()
-	out.held = true
-	for refusals := back.frames; len(refusals) > 0; refusals = refusals[1:] {
-		back.frames, back.held = refusals[:1:1], false
-		c.settle()
-		back.held = true
+	out.frames[0], back.held = frame.Encode(), true
+	for _, l := range []*link{out, back} {
+		for frames := l.frames; len(frames) > 0; frames = frames[1:] {
+			l.frames, l.held = frames[:1:1], false
+			c.settle()
+			l.held = true
+		}
 	}
 	c.nodes[1].host.replication.probeFollower(c.nodes[1].replica("k"), c.nodes[3].replica("k").id)
 	c.settle()
