@@ -113,6 +113,8 @@
 //     horizon get resume_too_old.
 //   - Event: The horizon passes a reader. Readers: It goes on while the log has its changes, which is for ten seconds or a
 //     little more. If it is still below the horizon then, it gets resume_too_old.
+//   - Event: A reader wants history of a range that has no quorum. Capture: Gives its turn to others within a second, and
+//     tries again when the range has a leader, or after 20 s. Readers: Those of other keys go on.
 //   - Event: Many readers want the stores at once. Capture: Serves in turn the reader that has waited longest, the one that
 //     has read most, and the newest. Readers: All slow down; none starves.
 //   - Event: A write to the disk fails. Capture: Exits, saying so. If the disk is full, its next start drops the oldest

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // traffic commits n transactions to the given ranges, and resolves those.
@@ -282,6 +283,35 @@ func TestScansThatWaitForAQuorumMakeWayForOthers(t *testing.T) {
 	}
 	for w.source.Stats().ReplayWaiters == 0 {
 		runtime.Gosched()
+	}
+	w.read(Request{From: from, Keys: rangeKeys(1)}).mustReach(w.now)
+}
+
+func TestReadersOfARangeWithoutAQuorumKeepNoTurnFromTheOthers(t *testing.T) {
+	const readers = 4 * scanShare
+	w := newWorld(t, 4<<10)
+	from := w.now
+	w.traffic(500, 0, 1, 2, 3)
+	w.silent, w.cause = []byte("a"), pb.Cause_CAUSE_NO_QUORUM
+	w.source.cfg.ReplayPatience = 500 * time.Millisecond // So none tries again within this test.
+	ctx, cancel := context.WithCancel(t.Context())
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer cancel()
+	for range readers {
+		r := w.read(Request{From: from})
+		reading.Go(func() { _, _ = r.Next(ctx) })
+	}
+	scans := func() int {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.scans
+	}
+	for scans() < readers {
+		time.Sleep(time.Millisecond)
+	}
+	if waiting := w.source.Stats().ReplayWaiters; waiting > 0 {
+		t.Fatalf("each reader has met the range, and %d still wait for a turn", waiting)
 	}
 	w.read(Request{From: from, Keys: rangeKeys(1)}).mustReach(w.now)
 }

@@ -52,7 +52,7 @@ func TestAScanOfQuietKeysKeepsItsTurnOnlyWhileTheStoresWorkOnIt(t *testing.T) {
 				return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(store))
 			}})
 			defer stores.Close()
-			s := &Source{cfg: Config{History: stores, ReplayBytes: replayBytes, ReplayPatience: patience}, replayMemory: turns{free: replayBytes}}
+			s := &Source{cfg: Config{Subscription: &world{}, History: stores, ReplayBytes: replayBytes, ReplayPatience: patience}, replayMemory: turns{free: replayBytes}}
 			sl := s.fetch(query{keys: backfill.Keys{Set: span.Prefixes([]byte("quiet/"))}, after: change.Position{TS: 1}, through: change.Position{TS: 9}, maxBytes: 1 << 10})
 			synctest.Wait()
 			var other sync.WaitGroup

@@ -39,7 +39,8 @@ type replay struct {
 
 	maxBytes int
 	width    timestamp.TS
-	yields   int // See maxYields.
+	yields   int  // See maxYields.
+	yielded  bool // Its last scan has.
 	// bounds cut the rest of a transaction that is larger than a slice, at
 	// boundsTS, into spans that are not.
 	bounds   [][]byte
@@ -132,7 +133,7 @@ func (c *cursor) fetchAhead() {
 	if q.spool != nil && !q.spool.isReady() {
 		return
 	}
-	q.reader, q.maxBytes, q.after = r.standing, r.maxBytes, q.through
+	q.reader, q.maxBytes, q.after, q.yielded = r.standing, r.maxBytes, q.through, false
 	q.through.TS += c.widthOf(q, until-q.through.TS)
 	r.ahead = c.source.fetch(q)
 }
@@ -167,7 +168,7 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	until = r.spool.clip(c.at, until)
 	q := query{
 		reader: r.standing, keys: c.storeKeys(),
-		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants, yields: r.yields,
+		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants, yields: r.yields, yielded: r.yielded,
 	}
 	// A spool of slots has the sums of whole transactions only.
 	if r.spool.covers(c.at) && (r.spool.slots == nil || !c.at.Inside() || c.summed == c.at.TS) {
@@ -214,11 +215,11 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 	if sp != nil && r.rest == 0 && r.nextSpool == nil && sp.isReady() && sp.err == nil {
 		r.nextSpool = c.joinSpool(sp.through, sp.through-sp.after, sp.bytes)
 	}
-	if s.err != nil {
+	if r.yielded = errors.Is(s.err, errYielded); s.err != nil {
 		r.endSlice()
 		if tooOld, ok := errors.AsType[*timestamp.TooOldError](s.err); ok {
 			c.err = &timestamp.TooOldError{TS: c.checkpoint, Horizon: tooOld.Horizon}
-		} else if errors.Is(s.err, errYielded) {
+		} else if r.yielded {
 			r.width = max((s.query.through.TS-s.query.after.TS)/2, 1)
 			if !s.stalled.Load() {
 				r.yields = min(r.yields+1, maxYields)

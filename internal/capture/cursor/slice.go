@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/pending"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -29,6 +30,9 @@ const (
 	// It may also be waiting in a store's queue, where it would lose its place each time. So a reader's
 	// scans bear twice as long after each that has yielded with no sign of such a range, up to maxYields times.
 	maxYields = 6
+	// One whose keys are known to have such a range yields after one ReplayPatience. Its reader
+	// then holds nothing, and asks for no turn, until the range has a leader or for this many of them.
+	unledPatience = 40
 	// A slice waits this many times ReplayPatience for its spool to fill.
 	fillPatience = 2
 )
@@ -55,6 +59,8 @@ type query struct {
 	bins  []int // The reader's, in that spool.
 	// yields is how often the scan's patience is doubled.
 	yields int
+	// yielded says that the reader's last scan has.
+	yielded bool
 }
 
 // A slice is changes from the stores, in the feed's order. Its goroutine fetches
@@ -105,6 +111,11 @@ func (sl *slice) close() {
 
 func (sl *slice) run(ctx context.Context, s *Source) {
 	defer close(sl.done)
+	for waits := 0; sl.query.yielded && waits < unledPatience && s.unled(sl.query); waits++ {
+		if !sleep.For(ctx, s.cfg.ReplayPatience) {
+			return
+		}
+	}
 	reserved := 3*int64(sl.query.maxBytes) + s.cfg.ReplayBytes/scanShare
 	if sp := sl.query.spool; sp != nil {
 		select {
@@ -177,13 +188,16 @@ func (sl *slice) answer(ctx context.Context, s *Source) (changes change.Block) {
 	return changes
 }
 
+// unled reports whether a query is likely to wait for a range that has no leader.
+func (s *Source) unled(q query) bool { return s.Oldest(q.keys.Set).Cause.Unled() }
+
 // yieldIfSilent stops a scan that brings nothing while others wait for its turn.
-// It bears so many spells of silence in a row. The caller must call the returned function when the scan has ended.
+// It bears so many spells of silence in a row, each of ReplayPatience. The caller must call the returned function when the scan has ended.
 func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, spells func() int, stop context.CancelCauseFunc) (ended func()) {
 	quit, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
-		patience := time.NewTicker(scanPatience * s.cfg.ReplayPatience)
+		patience := time.NewTicker(s.cfg.ReplayPatience)
 		defer patience.Stop()
 		for silent := 0; ; {
 			select {
@@ -192,7 +206,7 @@ func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, spells func() int, 
 			case <-patience.C:
 				if silent++; heard.Swap(false) {
 					silent = 0
-				} else if silent >= spells() && t.waiting() > 0 {
+				} else if t.waiting() > 0 && silent >= spells() {
 					stop(errYielded)
 				}
 			}
@@ -204,10 +218,14 @@ func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, spells func() int, 
 // scan narrows the slice of time until a scan of it comes to its end.
 func (sl *slice) scan(ctx context.Context, s *Source, q query) (changes change.Block) {
 	spells := func() int {
-		if sl.stalled.Load() {
+		switch {
+		case s.unled(q):
+			sl.stalled.Store(true)
 			return 1
+		case sl.stalled.Load():
+			return scanPatience
 		}
-		return 1 << q.yields
+		return scanPatience << q.yields
 	}
 	defer s.yieldIfSilent(&s.replayMemory, &sl.heard, spells, sl.stop)()
 	ctx = backfill.WithIdle(backfill.WithProgress(ctx, &sl.heard), func(wait func() error) error {

@@ -249,7 +249,7 @@ func (sp *spool) fill(ctx context.Context, s *Source, who standing, limit int64)
 		return ctx.Err()
 	}
 	defer s.spoolTurn.giveBack(1)
-	defer s.yieldIfSilent(&s.spoolTurn, &sp.heard, func() int { return 1 }, sp.stop)()
+	defer s.yieldIfSilent(&s.spoolTurn, &sp.heard, func() int { return scanPatience }, sp.stop)()
 
 	g, ctx := errgroup.WithContext(ctx)
 	gathered := make(chan *pending.Heap)

@@ -52,10 +52,11 @@ type world struct {
 	scanned  int // Changes.
 	visited  int // Changes, those of other partitions included.
 	eager    bool
+	cause    pb.Cause // Why the oldest range is no further.
 }
 
 func newWorld(t *testing.T, diskBytes int64) *world {
-	w := &world{t: t, fs: vfs.NewMem(), now: 1000 * tick}
+	w := &world{t: t, fs: vfs.NewMem(), now: 1000 * tick, cause: pb.Cause_CAUSE_LOCK}
 	w.cfg = shard.Config{
 		FS: w.fs, Dir: "feed", Timelines: timeline.Chain{}.Begin(1, 0), BlockBytes: blockBytes, PendingBytes: 8 * blockBytes, TailBytes: 4 * blockBytes,
 		IndexBytes: diskBytes, DiskBytes: diskBytes, Log: slog.New(slog.DiscardHandler),
@@ -214,7 +215,7 @@ func (w *world) Oldest(sp span.Span) frontier.Status {
 	oldest := frontier.Status{Resolved: timestamp.Max}
 	for i, ts := range w.resolved {
 		if rangeSpan(i).Overlaps(sp) && ts < oldest.Resolved {
-			oldest = frontier.Status{Span: rangeSpan(i), Resolved: ts, Range: uint64(i), Cause: pb.Cause_CAUSE_NO_QUORUM}
+			oldest = frontier.Status{Span: rangeSpan(i), Resolved: ts, Range: uint64(i), Cause: w.cause}
 		}
 	}
 	return oldest
