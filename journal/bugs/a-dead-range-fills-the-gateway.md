@@ -21,7 +21,10 @@ A request that was already running when its range died moves to a third room, wh
 **Cost.** Each key of a request takes a look-up in the frontier. While ranges have no leader, a node may run up to 160 MiB of requests, where it ran 64.
 A waiting body must count somewhere. So once 32 MiB of them wait, a further request for a range that has had no leader for 5 s gets 503 at once.
 
-**Still open.** A request for a sound range keeps its place while it waits for a lock, even if a dead range must decide that lock. The feed names only the range of such a lock, and to set all of that range's requests aside would hold up its other keys.
-`TestRequestsForAKeyThatADeadRangeKeepsLockedLeaveRoomForOthers` is marked as expected to fail.
+**A key that stays locked** did the same, though its range was sound. The feed names only the range of such a lock, and to set all of that range's requests aside would hold up its other keys.
+So the gateway counts, for each key, the requests that have run for over half a second. A key with 16 of them is stuck, and its requests use the second and third rooms too. A request's other keys stay below that count.
+If 32 MiB of bodies wait and the second room is full, a further request for a stuck key gets 503 at once. We first gave it 5 s, as in a failover, but the crowd then held the first room for that long whenever its running requests had all timed out together.
+That test also showed that a request must look at its keys again after it has waited for the first room. A crowd that is spread over many locked keys, with under 16 requests for each, still fills that room.
 
 **Tests.** `TestRequestsForARangeWithoutAQuorumLeaveRoomForOthers` on real processes. `TestRequestsForARangeThatDiesStandAside`, `TestAFailoverBesideADeadRangeRefusesNothing` and `TestARangeThatOnlySeemsLeaderlessIsServed`.
+For a locked key, `TestRequestsForAKeyThatADeadRangeKeepsLockedLeaveRoomForOthers` and `TestRequestsForAKeyThatStaysLockedStandAside`.

@@ -38,6 +38,6 @@
 //
 // # Waiting
 //
-// Requests for a range without a leader wait apart from the others, and may get 503 early if over 32 MiB of them are
-// waiting.
+// Requests for a range without a leader wait apart from the others, and so do those for a key that many have waited for
+// for half a second. They may get 503 early if over 32 MiB of them are waiting.
 package gateway

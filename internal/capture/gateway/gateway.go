@@ -44,9 +44,10 @@ type Gateway struct {
 	// Requests of up to minRequestBytes have room of their own, so that they never wait behind slow uploads.
 	smallRoom, largeRoom *semaphore.Weighted
 	aheadRoom            *semaphore.Weighted // See readAhead.
-	// Requests for ranges that seem to have no leader begin in trialRoom. Those that had begun before move to strandedRoom.
+	// Requests for ranges that seem to have no leader, or for stuck keys, begin in trialRoom. Those that had begun before move to strandedRoom.
 	trialRoom, strandedRoom *semaphore.Weighted
 	leaderless              Leaderless
+	stuck                   stuckKeys
 
 	commits, reads *window.Window
 
@@ -84,10 +85,18 @@ func (g *Gateway) Close() {
 
 // bounded gives a handler its share of time and memory.
 func (g *Gateway) bounded(handle func(http.ResponseWriter, *http.Request, *place) error) func(http.ResponseWriter, *http.Request) error {
-	return func(w http.ResponseWriter, r *http.Request) error {
+	return func(w http.ResponseWriter, r *http.Request) (err error) {
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
 		r = r.WithContext(ctx)
+		body := &timelyBody{ReadCloser: r.Body, ended: ctx.Err}
+		r.Body = body
+		defer func() {
+			if body.late { // No request runs before all of it has been read.
+				w.Header().Set("Connection", "close") // Or the server would read on before it answers.
+				err = httpapi.Unavailable("the request's body was not read within %s; nothing was written, so try again", callTimeout)
+			}
+		}()
 		ahead := g.readAhead(r)
 		defer g.aheadRoom.Release(ahead)
 		at, room := &place{g: g, size: weigh(r), paidAhead: r.ContentLength >= 0 && ahead >= r.ContentLength}, g.smallRoom

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestLargeUploadsThatStallDoNotHoldUpSmallRequests(t *testing.T) {
@@ -34,9 +32,6 @@ func TestLargeUploadsThatStallDoNotHoldUpSmallRequests(t *testing.T) {
 }
 
 func TestACallEndsInTimeThoughItsBodyComesSlowly(t *testing.T) {
-	if knownbug.Expected(t, "An HTTP call can outlast its 15 s while a flood keeps its body from being read", "the call has taken") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const pieces, pieceBytes = 30, 2 << 10
 		body, sender := io.Pipe()

@@ -12,8 +12,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/window"
 )
 
-// Requests for a range without a leader stand aside, or they would fill the rooms that others need. What the node
-// knows of leaders decides only where a request waits, so it may be wrong. See journal/bugs/a-dead-range-fills-the-gateway.md.
+// Requests for a range without a leader, or for a stuck key, stand aside, or they would fill the rooms that others need. What the node
+// knows of those decides only where a request waits, so it may be wrong. See journal/bugs/a-dead-range-fills-the-gateway.md.
 
 const (
 	// A request looks at its ranges again after waitingRecheck while it waits for them, and after runningRecheck once it runs.
@@ -35,6 +35,8 @@ type place struct {
 	mu    sync.Mutex          // Guards the rest.
 	room  *semaphore.Weighted // It is nil while the request is in none.
 	watch *time.Timer
+	// overdue has its keys once they count in stuckKeys.
+	overdue [][]byte
 }
 
 // enter waits for a room, and then leaves the one before.
@@ -53,6 +55,10 @@ func (p *place) leave() {
 	defer p.mu.Unlock()
 	if p.exchangeLocked(nil); p.watch != nil {
 		p.watch.Stop()
+	}
+	if p.overdue != nil {
+		p.g.stuck.count(p.overdue, -1)
+		p.overdue = nil
 	}
 }
 
@@ -104,26 +110,8 @@ func (p *place) inTurn(ctx context.Context, w *window.Window, size int64, keys [
 
 // settle returns once the request is in the right room for its keys. Call it once, before anything is sent to the stores.
 func (p *place) settle(ctx context.Context, keys ...[]byte) error {
-	usual := p.room
-	for since, is := p.g.anyLeaderless(keys); is; since, is = p.g.anyLeaderless(keys) {
-		if p.paidAhead {
-			p.leave()
-		}
-		if p.room != nil && time.Since(since) > failoverTime {
-			return p.tryOrRefuse()
-		}
-		turn, cancel := context.WithTimeout(ctx, waitingRecheck)
-		err := p.enter(turn, p.g.trialRoom)
-		if cancel(); err == nil {
-			return nil
-		} else if ctx.Err() != nil {
-			return noLeader()
-		}
-	}
-	if p.room == nil {
-		if err := p.enter(ctx, usual); err != nil {
-			return err
-		}
+	if err := p.findRoom(ctx, keys); err != nil {
+		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -131,13 +119,41 @@ func (p *place) settle(ctx context.Context, keys ...[]byte) error {
 	return nil
 }
 
-func noLeader() error {
-	return httpapi.Unavailable("a range of this request has no leader, and too many others wait for such ranges; nothing was written, so try again")
+func (p *place) findRoom(ctx context.Context, keys [][]byte) error {
+	for usual := p.room; ; {
+		since, leaderless := p.g.anyLeaderless(keys)
+		hindered := leaderless || p.g.stuck.any(keys)
+		if !hindered && p.room != nil {
+			return nil
+		} else if !hindered { // It looks again afterwards, since that wait may be long.
+			if err := p.enter(ctx, usual); err != nil {
+				return err
+			}
+			continue
+		}
+		if p.paidAhead {
+			p.leave()
+		}
+		if p.room != nil && (!leaderless || time.Since(since) > failoverTime) {
+			return p.tryOrRefuse()
+		}
+		turn, cancel := context.WithTimeout(ctx, waitingRecheck)
+		err := p.enter(turn, p.g.trialRoom)
+		if cancel(); err == nil {
+			return nil
+		} else if ctx.Err() != nil {
+			return tooManyHindered()
+		}
+	}
+}
+
+func tooManyHindered() error {
+	return httpapi.Unavailable("a range of this request has no leader, or a key of it stays locked, and too many others wait likewise; nothing was written, so try again")
 }
 
 func (p *place) tryOrRefuse() error {
 	if !p.g.trialRoom.TryAcquire(p.size) {
-		return noLeader()
+		return tooManyHindered()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -145,13 +161,23 @@ func (p *place) tryOrRefuse() error {
 	return nil
 }
 
-// standAside moves a request that is running, if a range of it has lost its leader meanwhile.
+// standAside moves a request that is running, if a range of it has lost its leader meanwhile, or a key of it is stuck.
 func (p *place) standAside(keys [][]byte) {
 	_, stranded := p.g.anyLeaderless(keys)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.room == nil { // It has ended.
+		return
+	}
+	if !stranded {
+		if p.overdue == nil {
+			p.overdue = keys
+			p.g.stuck.count(keys, 1)
+		}
+		stranded = p.g.stuck.any(keys)
+	}
 	switch {
-	case p.room == nil: // It has ended.
+	case p.room == p.g.trialRoom:
 	case stranded && p.g.strandedRoom.TryAcquire(p.size):
 		p.exchangeLocked(p.g.strandedRoom)
 	default:

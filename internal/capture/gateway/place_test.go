@@ -45,6 +45,9 @@ func inScene(t *testing.T, play func(scene)) {
 				t.Error("a request has kept its place")
 			}
 		}
+		if len(s.g.stuck.overdue) > 0 {
+			t.Error("a request still counts as overdue")
+		}
 	})
 }
 
@@ -129,4 +132,22 @@ func TestARangeThatOnlySeemsLeaderlessIsServed(t *testing.T) {
 			s.Errorf("%d of 1000 were served", other.served.Load())
 		}
 	})
+}
+
+func TestRequestsForAKeyThatStaysLockedStandAside(t *testing.T) {
+	for size, count := range crowds {
+		inScene(t, func(s scene) {
+			close(s.ranges["other"].answers)
+			// The crowd outlasts its first requests.
+			for range callTimeout/failoverTime + 1 {
+				s.send(count, "dead", size)
+				s.pass(runningRecheck + failoverTime)
+				before := s.ranges["other"].served.Load()
+				s.send(10, "other", size)
+				if served, running := s.ranges["other"].served.Load()-before, s.ranges["dead"].running.Load(); served != 10 || running > 3*roomFor {
+					s.Errorf("with bodies of %d bytes, 10 requests for another key have had %d answers, and %d run for the locked one", size, served, running)
+				}
+			}
+		})
+	}
 }

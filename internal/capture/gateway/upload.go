@@ -50,3 +50,20 @@ func (b *aheadBody) Read(p []byte) (int, error) {
 	}
 	return b.ReadCloser.Read(p)
 }
+
+// A timelyBody is read only until its call has ended. The node itself ends a read that gets nothing at all.
+type timelyBody struct {
+	io.ReadCloser
+	ended       func() error
+	whole, late bool
+}
+
+func (b *timelyBody) Read(p []byte) (int, error) {
+	if err := b.ended(); err != nil && !b.whole {
+		b.late = true
+		return 0, err
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.whole = errors.Is(err, io.EOF)
+	return n, err
+}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestRequestsForARangeWithoutAQuorumLeaveRoomForOthers(t *testing.T) {
@@ -18,9 +17,6 @@ func TestRequestsForARangeWithoutAQuorumLeaveRoomForOthers(t *testing.T) {
 }
 
 func TestRequestsForAKeyThatADeadRangeKeepsLockedLeaveRoomForOthers(t *testing.T) {
-	if knownbug.Expected(t, "Hundreds of HTTP requests for a key that stays locked can hold up those for other keys", "a key of a sound range had no answer") {
-		return
-	}
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
 	stop := s.setApartKeysBelowM()
 	s.leaveOpen("a", "y")
