@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/committer"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
@@ -43,6 +44,41 @@ func TestTheTriesOfAnUpdateDoNotGrowWithTheBurstThatItIsIn(t *testing.T) {
 		succeed(t, updates.Wait())
 		t.Logf("%s took %d tries", how, tries.Load())
 		expectValues(t, db, want)
+	}
+}
+
+func TestABurstOfWideWritesIsNotDroppedAgainAndAgain(t *testing.T) {
+	const burst, ranges, attemptsEach = 300, 60, 3
+	s := startSite(t, cluster.Config{})
+	var boundaries [][]byte
+	for r := range ranges {
+		boundaries = append(boundaries, fmt.Appendf(nil, "%02d/", r))
+	}
+	await(t, func() error { return s.admin.Split(t.Context(), boundaries...) })
+	db, secondPhases := s.connect(t, kv.Sequenced, nil)
+	db.SetSetbackTime(time.Hour) // A stall of the machine is no reason to turn to two phases.
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	writers, ctx := errgroup.WithContext(ctx)
+	traces := make([]committer.Trace, burst)
+	for i := range burst {
+		var keys []string
+		for _, b := range boundaries {
+			keys = append(keys, fmt.Sprint(string(b), i))
+		}
+		writers.Go(func() error {
+			_, err := db.Write(committer.WithTrace(ctx, &traces[i]), puts("v", keys...)...)
+			return err
+		})
+	}
+	succeed(t, writers.Wait())
+	attempts := 0
+	for _, trace := range traces {
+		attempts += trace.Attempts
+	}
+	t.Logf("%d attempts", attempts)
+	if attempts > burst*attemptsEach || secondPhases.Load() > 0 {
+		t.Errorf("%d writes took %d attempts, and %d commits of a second phase", burst, attempts, secondPhases.Load())
 	}
 }
 

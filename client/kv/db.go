@@ -10,6 +10,7 @@ import (
 
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/txnkv"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rangefeed/rangefeed/internal/commitcall"
 	"github.com/rangefeed/rangefeed/internal/committer"
@@ -48,6 +49,7 @@ type DB struct {
 	advice *pdconn.Advice
 	// Reads have a window of their own, since their speed says nothing of the commits'.
 	commits, reads *window.Window
+	wide           *semaphore.Weighted // See wideRoom.
 	losers         losers
 	setbackTime    time.Duration
 	// tidying counts what two-phase commits still do in the background.
@@ -66,6 +68,7 @@ func Connect(ctx context.Context, cfg Config) (*DB, error) {
 		return nil, err
 	}
 	db := &DB{stock: stock, starts: starts{conn: conn}, advice: conn.Advice(ctx, cfg.Commit), commits: window.New(), reads: window.New(), setbackTime: setbackTime}
+	db.wide = semaphore.NewWeighted(wideRoom)
 	parts.Linger, parts.Fallback = cmp.Or(cfg.Linger, defaultLinger), db.askOlderStore
 	db.parts = committer.New(parts)
 	return db, nil

@@ -40,8 +40,10 @@ type oneCall struct {
 func (c oneCall) commit(ctx context.Context) (Timestamp, error) {
 	began, setbacks := time.Now(), 0
 	var firstSetback time.Time
+	var turn wideTurn
+	defer turn.end()
 	for tries := 0; ; tries, c.Start, c.spare = tries+1, 0, false {
-		v, err := c.attempt(ctx)
+		v, err := c.attempt(ctx, &turn)
 		switch {
 		case err != nil:
 			return 0, err
@@ -84,8 +86,8 @@ func (c oneCall) commit(ctx context.Context) (Timestamp, error) {
 	}
 }
 
-// attempt sends the parts once all their ranges have leaders.
-func (c oneCall) attempt(ctx context.Context) (v committer.Verdict, err error) {
+// attempt sends the parts once all their ranges have leaders and, if they are many, once it is their turn.
+func (c oneCall) attempt(ctx context.Context, turn *wideTurn) (v committer.Verdict, err error) {
 	given, take := c.Start, c.db.starts.admitted
 	if c.place.Bypasses() {
 		take = c.db.starts.any
@@ -103,7 +105,13 @@ func (c oneCall) attempt(ctx context.Context) (v committer.Verdict, err error) {
 				c.Blind = nil
 			}
 		}
-		if v = c.db.parts.Attempt(ctx, c.Txn); v.End != committer.Unrouted {
+		c.Weigh = !turn.taken() && !c.place.Bypasses()
+		if v = c.db.parts.Attempt(ctx, c.Txn); v.End == committer.Wide {
+			if err := turn.take(ctx, c.db.wide, v.Weight); err != nil {
+				return v, err
+			}
+			continue
+		} else if v.End != committer.Unrouted {
 			c.trace.Note(v)
 			return v, nil
 		}

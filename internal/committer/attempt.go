@@ -37,6 +37,8 @@ type Txn struct {
 	Blind map[string]bool
 	// Spoil sends a cancel in place of the last part, so that the others are locked and then dropped. Benchmarks make aborts with it.
 	Spoil bool
+	// Weigh has a wide transaction end as Wide, unsent.
+	Weigh bool
 }
 
 // An End is how an attempt has ended.
@@ -55,6 +57,8 @@ const (
 	GivenUp
 	// InDoubt says that it may have committed. [Client.Resolve] finds out.
 	InDoubt
+	// Wide says that nothing was sent, since it needs Verdict.Weight of the stores' room. The start is still unused.
+	Wide
 )
 
 // A Verdict is what became of an attempt.
@@ -68,6 +72,8 @@ type Verdict struct {
 	Cause error
 	// Lost says that some copy of a part went unanswered.
 	Lost bool
+	// Weight is about how much of each store's [sequence.MaxQuestions] it takes, if it is Wide.
+	Weight int
 
 	anchors [][]byte
 }
@@ -165,6 +171,13 @@ func (c *Client) begin(a *attempt, t Txn) {
 		if a.End = Unrouted; shares == nil {
 			a.End = TooLarge
 		}
+		a.tell()
+		return
+	}
+	if questions := len(shares) * sequence.Questions(len(shares)); t.Weigh && questions > 0 {
+		// Every replica of a part's range counts it, and those are spread over at least the stores that we have used.
+		replicas := max(len(routes[0].region.GetPeers()), 1)
+		a.End, a.Weight = Wide, max(questions*replicas/max(len(c.links), replicas), 1)
 		a.tell()
 		return
 	}

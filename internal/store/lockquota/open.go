@@ -9,6 +9,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/sequence"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -19,9 +20,6 @@ const (
 	crowdedTxns, keysPerTxn, writerTxns = 4096, 8, 64
 	// Up to strandedTxns more do not count while their primaries' ranges are silent, since nobody can end those.
 	strandedTxns = 16 * writerTxns
-	// A sealed part holds the checkpoint until it has asked every other anchor. So the parts of wide transactions
-	// may list maxQuestions other anchors in all. Any more commit in two phases, and narrow ones are not affected.
-	maxQuestions = 16384
 	// A writer's share of refusals is over about so many of its prewrites, and fades in about fadeTime.
 	shareMemory, fadeTime = 32, 200 * time.Millisecond
 	// A writer that has nothing open is forgotten after writerMemory, and its weight fades in about that time.
@@ -107,7 +105,8 @@ func (q *Quota) reviewOpen(fence timestamp.TS, now time.Duration) {
 
 // AdmitOpen is like [Quota.AdmitSize], for the number of open transactions. It must be asked first.
 func (q *Quota) AdmitOpen(e *txn.Effects, t *txn.Table, w txn.Writer) *kvrpcpb.PrewriteResponse {
-	if e.Questions > 0 && q.questions+q.questionsInFlight+e.Questions > maxQuestions {
+	// A sealed part holds the checkpoint until it has asked every other anchor.
+	if e.Questions > 0 && q.questions+q.questionsInFlight+e.Questions > sequence.MaxQuestions {
 		return txn.Unavailable()
 	}
 	if w == 0 || q.Open+len(q.inFlightOf) < q.crowdSize() {

@@ -31,17 +31,6 @@ func newAnchor(l *lock, e *Effects) *Anchor {
 	return a
 }
 
-// A transaction is wide if it has more than maxNarrowParts. Its recovery costs the square of their number.
-const maxNarrowParts = 4
-
-// wideQuestions returns how many questions each part of a wide transaction may have to ask, and zero for a narrow one.
-func wideQuestions(parts int) int {
-	if parts <= maxNarrowParts {
-		return 0
-	}
-	return parts - 1
-}
-
 // Sequenced reports whether the locks belong to a part.
 func (id ID) Sequenced() bool { return id.Digest != "" }
 

@@ -189,7 +189,7 @@ func (r *Range) lockPart(p *Part, past *records) Outcome {
 	}
 	e := &Effects{
 		op: opLock, start: start, ts: max(start, r.Fence) + 1, ttlMillis: ttlFor(maxSilence, start, r.Fence), primary: req.PrimaryLock,
-		digest: p.digest, anchors: p.anchors, shared: p.blind, Questions: wideQuestions(int(p.count)), Writes: make([]Write, 0, len(req.Mutations)),
+		digest: p.digest, anchors: p.anchors, shared: p.blind, Questions: sequence.Questions(int(p.count)), Writes: make([]Write, 0, len(req.Mutations)),
 	}
 	var inTheWay []*lock
 	for _, m := range req.Mutations {
