@@ -26,6 +26,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [refusing-http-cheaply](refusing-http-cheaply.md): a node that is short of CPU refuses beneath its HTTP server, and why 90% of the peak is out of reach there.
 - [the-reference-load-again](the-reference-load-again.md): the headline figures, timed in turn with those of c8955f36.
 - [starved-stores-push-the-most](starved-stores-push-the-most.md): why twelve stores to a core collapse, and eight small changes that do not cure it.
+- [a-store-that-only-refuses](a-store-that-only-refuses.md): why no bound on open transactions keeps promise 12 on starved stores, and what halves the age.
 - [a-sudden-load](a-sudden-load.md): why a Go writer collapsed beyond the peak, with half of the machine idle.
 - [room-for-parts](room-for-parts.md): why starved stores closed their own window, and the oracle shed for stalls.
 - [a-beat-above-its-batch](a-beat-above-its-batch.md): less lag in a large cluster, with no more messages.

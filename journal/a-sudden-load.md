@@ -44,6 +44,9 @@ The whole change was then timed in turn with the commit before it, three times, 
 | 80,000 | 34,811, 33,165, 30,201 | **69,277, 68,685, 72,647** | 10.0 to 10.4 s; 1.3 to 1.7 s | 1.3 s; 0.3 s |
 | 150,000 | 27,833, 31,623, 27,959 | **54,947, 60,013, 61,131** | 14.6 to 16.6 s; 1.6 to 2.7 s | 3.6 s; 0.5 s |
 
+The build was later timed in turn with c8955f36, three times, with `bench --stores 12 --rate 80000 --duration 30s`. It committed 56,100, 56,800 and 63,300 a second, against 37,100, 58,000 and 57,400.
+Those rates are the stores' cores divided by their time for each commit. The worst window's commit p99 was 1.3 to 1.4 s, against 10.9 to 12.0 s, and its lag p99 was 200 to 212 ms, against 98 to 106.
+
 ## What is left
 
 - **The first seconds are still slow.** Of 150,000 a second, 10,000 and 18,000 committed in the first two, about 50,000 in the next seven, and then 53,000 to 74,000. The rate follows the page faults.

@@ -16,7 +16,15 @@ A turn lapses after a second, so that a dead range holds up no others for long. 
 | Doubling a call's weight after each refusal | A failover has the same outcome, so all its retries would go one at a time |
 | Lifting the stores' limit | The tester tried that: 289 calls still failed. The limit also bounds how long a recovery holds the checkpoint |
 
-**Cost.** A wide transaction is divided into parts twice. On three stores one writer has three transactions of 60 parts under way at once, or 614 of five parts.
+These are three runs of each build in turn, with three stores on a quiet machine with 32 cores.
+
+| Writes | Before | After |
+|---|---|---|
+| 600 of 60 ranges, begun together | 169 to 252 committed, in 11.1 to 11.4 s | All, in 2.2 to 2.3 s, with no part dropped |
+| 3,000 of 20 ranges, begun together | All, in 6.6 to 8.6 s | All, in 1.7 s |
+| 600 of 60 ranges, four at a time | 2.0 to 2.1 s | 2.2 to 2.3 s |
+
+**Cost.** The last row is a tenth slower. A wide transaction is divided into parts twice. On three stores one writer has three transactions of 60 parts under way at once, or 614 of five parts.
 
 **Still open.** Python and Java do not weigh their calls, and we did not run the burst there. Several writers that burst together can still exceed the stores' room. Both want an outcome of its own for this refusal, on which a writer shrinks its room.
 
