@@ -81,7 +81,7 @@ type Result struct {
 	Timeouts   int      `json:"timeouts"` // Searches given up: neither passes nor violations.
 	Examples   []string `json:"examples,omitzero"`
 	Note       string   `json:"note,omitzero"` // What a check of time measured.
-	// ByLargest is how many of the violations are a checkpoint that the largest transactions have held.
+	// ByLargest is how many of the violations are a checkpoint that the largest transactions have held, for at most twice as long as allowed.
 	ByLargest int `json:"-"`
 }
 

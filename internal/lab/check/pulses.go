@@ -138,7 +138,7 @@ func noWriterHolds(w *world, r *Result) {
 				a := s.age
 				oldest, longest = max(oldest, s.wallAge), max(longest, a.counted)
 				if !r.expect(a.counted <= allowed) {
-					if p.Largest {
+					if p.Largest && a.counted <= 2*allowed {
 						r.ByLargest++
 					}
 					r.explain("at %.3fs, with no fault in force, checkpoint %d was %.2fs old, of which a busy machine took %.2fs, and %.2fs is allowed",

@@ -109,3 +109,19 @@ func TestChecksOfTimeAllowFor(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAShortHoldIsPutDownToTheLargestTransactions(t *testing.T) {
+	for _, c := range []struct {
+		held             time.Duration
+		largest, excused bool
+	}{{3 * time.Second, true, true}, {3 * time.Second, false, false}, {4500 * time.Millisecond, true, false}} {
+		x := good()
+		withTrial(calmMachine, heldFor(c.held), calmMachine)(x)
+		x.Phases[1].Largest = c.largest
+		for _, r := range Run(Options{}, x).Results {
+			if r.Name == "no-writer-holds" && (r.Violations == 0 || (r.ByLargest == r.Violations) != c.excused) {
+				t.Errorf("%+v: %d of %d violations are put down to them", c, r.ByLargest, r.Violations)
+			}
+		}
+	}
+}

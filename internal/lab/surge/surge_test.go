@@ -38,11 +38,17 @@ const (
 // tooOld finds the checkpoint's greatest age, if that was more than is allowed.
 var tooOld = regexp.MustCompile(`FAIL: the checkpoint was (\S+) old`)
 
+// firstPhase finds the rate that committed at first.
+var firstPhase = regexp.MustCompile(`\[\d+/s: (\d+)/s`)
+
 // acknowledged finds how many have committed in the whole run.
 var acknowledged = regexp.MustCompile(`(\d+) acknowledged`)
 
 // slowCheckpoint excuses no more than slowestCheckpoint, which is twice the worst of a usual machine, besides the machine's stalls.
 const slowestCheckpoint = 10 * time.Second
+
+// slowestAnywhere holds however slow the machine is.
+const slowestAnywhere = 30 * time.Second
 
 // yardstick is the commit of the build that shows how slow a machine is.
 const yardstick = "f024a890"
@@ -182,15 +188,27 @@ func (r outcome) commits() int {
 	return 0
 }
 
-// judgeBeside demands half of the earlier build's commits. It excuses an age beyond slowestCheckpoint only up to twice that build's.
+// firstRate is what committed before the surge.
+func (r outcome) firstRate() int {
+	if rate := firstPhase.FindStringSubmatch(r.out); rate != nil {
+		return must(strconv.Atoi(rate[1]))
+	}
+	return 0
+}
+
+// judgeBeside demands most of the earlier build's commits. It excuses an age beyond slowestCheckpoint only if that build is beyond it too.
 func (o overload) judgeBeside(t testing.TB, got, earlier outcome) {
 	switch {
 	case earlier.exitCode != 0 && earlier.exitCode != exitOnlyLate, earlier.commits() == 0:
 		t.Error("the earlier build has failed:\n" + earlier.out)
 	case 2*got.commits() < earlier.commits():
 		t.Error("under half as many have committed as with the earlier build:\n" + got.out)
+	case 10*got.firstRate() < 7*earlier.firstRate():
+		t.Error("the load before the surge was not carried as by the earlier build:\n" + got.out)
+	case earlier.age() > slowestCheckpoint+earlier.stalled: // Runs of one build at one time differ by up to 1.6 times.
+		o.judge(t, got, max(slowestCheckpoint, min(earlier.age()*16/10, slowestAnywhere)-got.stalled))
 	default:
-		o.judge(t, got, max(slowestCheckpoint, 2*earlier.age()-got.stalled))
+		o.judge(t, got, slowestCheckpoint)
 	}
 }
 
@@ -249,6 +267,11 @@ func TestOnlyAnEarlierBuildThatIsSlowTooExcusesASlowRun(t *testing.T) {
 	late := func(seconds, commits int) outcome {
 		return outcome{exitCode: exitOnlyLate, out: fmt.Sprintf("[500/s: 500/s, last 5 s 500/s, age 60 ms] elections 1, %d acknowledged\nFAIL: the checkpoint was %ds old", commits, seconds)}
 	}
+	carrying := func(rate int) outcome {
+		r := late(4, 9000)
+		r.out = fmt.Sprintf("[1000/s: %d/s, last 5 s %[1]d/s, age 60 ms] ", rate) + r.out
+		return r
+	}
 	for _, c := range []struct {
 		got, earlier outcome
 		fails        bool
@@ -257,7 +280,11 @@ func TestOnlyAnEarlierBuildThatIsSlowTooExcusesASlowRun(t *testing.T) {
 		{late(11, 12000), late(4, 12000), true},
 		{late(3, 2635), late(4, 7000), true},
 		{late(19, 2635), late(17, 3000), false},
-		{late(35, 2635), late(17, 3000), true},
+		{late(13, 9000), late(7, 9000), true},
+		{late(28, 2635), late(17, 3000), true},
+		{late(31, 2635), late(25, 3000), true},
+		{carrying(246), carrying(931), true},
+		{carrying(732), carrying(948), false},
 		{late(3, 9000), outcome{exitCode: 2, out: "panic"}, true},
 		{outcome{exitCode: exitWrong, out: late(3, 9000).out}, late(17, 3000), true},
 	} {

@@ -38,6 +38,9 @@ func (it slowIterator) SeekLT(key []byte) bool {
 // The clock is simulated, so only the disk takes time.
 func TestALookupWaitsForTheDiskOnManyLanesAndOtherwiseUsesOne(t *testing.T) {
 	const keys, valueBytes = 640, 8
+	if missTime > time.Millisecond { // The waits below are longer, since the real time on a core is taken off them.
+		t.Errorf("a disk that takes a millisecond starts no lane, since a miss must take %s", missTime)
+	}
 	e := engine.NewMemory()
 	var changes []change.Change
 	for i := range keys {
