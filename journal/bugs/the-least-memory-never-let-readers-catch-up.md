@@ -8,4 +8,4 @@
 
 **Fix.** The limit is now at least the 64 MiB that a budget of 128 MiB gives. The node then collected 235 and 333 times, and took 116 MiB. That has no test of its own.
 
-**Left.** On crowded cores the readers still fell behind with 32 MiB, in both runs, while with 128 MiB they caught up in 32 s. The next step is to give replays at least the 16 MiB that they have at 128 MiB. That would take the spools out of `verify`'s small capture node, whose disk would then be too small for them, so it needs a larger disk in the same change.
+**Left.** On crowded cores the readers still fell behind with 32 MiB, in both runs, and with 64 MiB in one, while with 128 MiB they caught up in 32 s. The next step is to give replays at least the 16 MiB that they have at 128 MiB. That would take the spools out of `verify`'s small capture node, whose disk would then be too small for them, so it needs a larger disk in the same change.

@@ -261,3 +261,36 @@ func TestNoStretchIsStoredOrSentBeforeItsClusterVersion(t *testing.T) {
 		t.Fatal("some were stored")
 	}
 }
+
+func TestWithDeltasInPlaceOfWholeSnapshots(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(*testing.T){
+		"AParkedInsertMeetsWhatWasWrittenMeanwhile":                              TestAParkedInsertMeetsWhatWasWrittenMeanwhile,
+		"AFollowerThatTakesOverNeedsNoScanUnlessItHasLoadedTheChanges":           TestAFollowerThatTakesOverNeedsNoScanUnlessItHasLoadedTheChanges,
+		"WhatArrivedInASnapshotIsInTheFeedOfItsNewLeader":                        TestWhatArrivedInASnapshotIsInTheFeedOfItsNewLeader,
+		"ASnapshotBringsItsSendersHorizon":                                       TestASnapshotBringsItsSendersHorizon,
+		"NothingIsSweptWhileEntriesMayBeAppliedOverTheirOwnVersions":             TestNothingIsSweptWhileEntriesMayBeAppliedOverTheirOwnVersions,
+		"ALeaderSendsTheSnapshotThatItNeedsInOrderToCommit":                      TestALeaderSendsTheSnapshotThatItNeedsInOrderToCommit,
+		"ASnapshotThatIsNarrowerThanItsReplicaLeavesNoKeysWheneverThePowerIsCut": TestASnapshotThatIsNarrowerThanItsReplicaLeavesNoKeysWheneverThePowerIsCut,
+		"AStepThatASnapshotCutsShortNamesTheNewLeader":                           TestAStepThatASnapshotCutsShortNamesTheNewLeader,
+	} {
+		t.Run(name, test)
+	}
+}
+
+// A whole snapshot leaves its outcome unknown.
+func TestWithDeltasADeposedLeaderAnswersAProposalThatEveryReplicaHas(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	old := c.nodes[1]
+	c.link(2, 1).cut, c.link(3, 1).cut = true, true
+	prewrite := old.submit(c.client().prewrite("k"))
+	c.replace(old, "k")
+	c.put("l")
+	c.leaveBehind()
+	c.heal()
+	c.until("it has taken a delta", func() bool { return prewrite.done && old.host.counts.DeltasInstalled == 1 })
+	if prewrite.err != nil || prewrite.reply.(*kvrpcpb.PrewriteResponse).Errors != nil || len(old.replica("k").table.Holders()) != 1 {
+		t.Fatalf("a prewrite that took effect got %+v", prewrite)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,9 +76,10 @@ func TestAStoreThatReturnsWithAnOldDiskIsToldSoAndNotListenedTo(t *testing.T) {
 }
 
 // leaveBehind makes the leader forget the entries that an isolated store lacks.
+// The snapshots that follow are whole, except under the tests whose names begin with TestWithDeltas.
 func (c *rig) leaveBehind() {
 	for _, n := range c.running() {
-		n.host.limits.LogBytes, n.host.fifth = 0, func() bool { return false } // The snapshots are whole. See delta_test.go for the others.
+		n.host.limits.LogBytes, n.host.fifth = 0, func() bool { return strings.HasPrefix(c.Name(), "TestWithDeltas") }
 	}
 	c.run(time.Second)
 }
