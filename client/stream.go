@@ -216,7 +216,7 @@ func (s *stream) next() (Batch, error) {
 // checkpoint that is stuck everywhere causes no reconnects. Nor does a node that is at work on a long backlog.
 func (s *stream) leaveIfBehind(checkpoint Timestamp) {
 	advanced := checkpoint > s.nodeCheckpoint
-	if s.nodeCheckpoint = checkpoint; len(s.probing) > 0 || advanced && s.catchingUp(checkpoint) {
+	if s.nodeCheckpoint = checkpoint; len(s.probing) > 0 || advanced && s.catchingUp(checkpoint) && !s.delivery.linkIsSlow() {
 		return
 	}
 	better := func(nodes []captureNode) bool {

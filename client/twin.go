@@ -76,6 +76,8 @@ func (d *delivery) noteWait(wait time.Duration) {
 	}
 }
 
+func (d *delivery) linkIsSlow() bool { return d.stalled > d.waited/2 }
+
 // losesGround takes the deficit at a look, and reports whether the node sends too slowly for a starved reader.
 func (d *delivery) losesGround(deficit time.Duration, starved, slowLink bool, now time.Time) bool {
 	before := time.Duration(d.deficit.Swap(int64(deficit)))
@@ -112,7 +114,7 @@ func (s *stream) noteCheckpoint(checkpoint Timestamp) {
 	d, now := &s.delivery, time.Now()
 	d.checkpoint.Store(uint64(checkpoint))
 	due := s.lateness.due(checkpoint, now)
-	starved, slowLink := d.waited > now.Sub(d.since)*3/4, d.stalled > d.waited/2
+	starved, slowLink := d.waited > now.Sub(d.since)*3/4, d.linkIsSlow()
 	if s.lateness.timely() {
 		d.deficit.Store(0)
 	} else if !due {

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -153,6 +154,28 @@ func TestAStreamThatIsFarBehindDoesNotWaitForASlowLinkToGatherSpeed(t *testing.T
 	t.Parallel()
 	err := readFirst(t, narrowNode{}, narrowNode{})
 	if left, ok := errors.AsType[*nodeError](err); !ok || !errors.Is(left.err, errTrailing) {
+		t.Errorf("the stream ended with: %v", err)
+	}
+}
+
+// A congestedNode's backlog has no checkpoint for long, and its heartbeats are old when they arrive.
+type congestedNode struct{ narrowNode }
+
+func (congestedNode) Read(_ *pb.FeedRequest, stream pb.Feed_ReadServer) error {
+	err := stream.Send(&pb.FeedBatch{From: new(uint64(timestamp.At(time.Now().Add(-time.Hour))))})
+	for ; err == nil; time.Sleep(slowMessage * 3 / 2) {
+		err = stream.Send(&pb.FeedBatch{
+			Changes:   Block(nil).Append(change.Change{TS: 1, Key: []byte("a")}),
+			Heartbeat: &pb.FeedHeartbeat{NodeCheckpoint: uint64(timestamp.At(time.Now().Add(-time.Minute)))},
+		})
+	}
+	return err
+}
+
+func TestAStreamLeavesASlowLinkThatBringsNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	err := readFirst(t, congestedNode{}, congestedNode{})
+	if left, ok := errors.AsType[*nodeError](err); !ok || !errors.Is(left.err, errBehind) {
 		t.Errorf("the stream ended with: %v", err)
 	}
 }

@@ -8,4 +8,6 @@
 
 **Fix.** A node that waits for the stores still speaks several times a second. So if most of the reader's waiting was for messages that each took over half a second, it does not wait out the 30 s. A link that carries each message sooner, and is still too slow, gets the whole time.
 
-**Test.** `TestAStreamThatIsFarBehindDoesNotWaitForASlowLinkToGatherSpeed`.
+**A wrong first fix.** It judged only at checkpoints, and the outside test still failed: its backlog had none for 25 s. The reader now judges at heartbeats too.
+
+**Tests.** `TestAStreamThatIsFarBehindDoesNotWaitForASlowLinkToGatherSpeed` and `TestAStreamLeavesASlowLinkThatBringsNoCheckpoint`.
