@@ -12,5 +12,6 @@ Promise 11 now states both bounds, and the checker holds each timestamp to them 
 **Options that lost.** Refusing timestamps in `Take` would also have silenced the fences, so the stores would have ended their sessions and sealed every open part, which is what [keeping the office](../collapses.md) avoids. A mark further ahead on a slow disk would have let a failover jump further than a second.
 
 **Cost.** Commits wait once a stall is about 1.6 s old, where they went on for 3 to 12 s. If every write of a mark takes over 1.8 s, nothing commits until that ends or the oracle moves.
+That comes sooner than we had guessed. An outside test found that one write takes 3 to 4 s when a sync takes 200 to 250 ms, and we do not know why. With all three disks at 200 ms, commits paused nine times in 40 s, for 1.6 to 2.3 s. With one node away and the oracle's disk at 250 ms, they paused for up to 3.7 s, and at 500 ms for up to 15 s. The release before paused for at most 0.7 s, and backdated instead. The mark is chosen before its write, so it lands stale. Making that write cheaper has not been tried.
 
 **Tests.** `TestRequestsAndVotesWaitWhileTheMarkWouldBackdateThem`, and two new cases of the checker's own test.

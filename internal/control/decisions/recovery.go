@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -64,7 +65,7 @@ func (w *Writer) inquest() (q Inquest, unheard []string, heard <-chan struct{}) 
 		if from != 0 {
 			q.Witnesses = append(q.Witnesses, from)
 		} else if node < len(witnesses)-1 {
-			unheard = append(unheard, w.keeper.cfg.Members.PeerAddress(node))
+			unheard = append(unheard, cmp.Or(w.keeper.cfg.Members.PeerAddress(node), "its new address"))
 		}
 	}
 	return q, unheard, heard

@@ -219,6 +219,11 @@ func (o *office) Begin() timestamp.TS {
 
 func (o *office) End(last timestamp.TS) {
 	o.logging, o.gap.After, o.openGap = false, last, len(o.w.guards)
+	for _, b := range o.batches { // From now on, the gap must answer for these.
+		for stamp := range b.Stamps() {
+			delete(o.w.stopping, stamp)
+		}
+	}
 	until := timestamp.Max
 	if o.reserved != 0 {
 		until = o.reserved.Add(sequence.MaxGuardLife)
