@@ -190,3 +190,9 @@ A review found five. Each is as strict as it had been.
 `TestACrampedCaptureNodeDeliversTheLargestTransactions` broke `no-writer-holds` in a full run at a load average of 500, in which the host stole nearly a quarter of the cores' time. It counted 3.21 s where 2.96 are allowed. No answer was wrong.
 It judges time, as the other test of that cramped node does, but had no rule. It keeps its limits and its seed, and now runs alone, which makes a full run up to three minutes longer.
 That is no fix of [the largest transactions on crowded cores](bugs/a-large-commit-wasted-a-starved-stores-time.md).
+
+## A rack and a zone that were never lost
+
+`TestPromisesHold/lost_racks` and `lost_zones` failed in a run at a load average of 500 to 700, beside eight other workloads. Both histories were clean. Each fault first waits until `status` says that the cluster is ready, amid splits and moves. The first waited two minutes in vain, and the second until its 40 s were over. Two runs of this test had also failed to recover in time in an earlier crowded run.
+
+We did not find out what `status` lacked, since the scheduler removes a failed test's files. The same commands then lost two racks and two zones, at a load average of 400. That is no explanation, and the known issues list it. The two runs judge time, so they keep their limits and seeds, and now run in the quiet stage.

@@ -65,6 +65,8 @@ var rules = []rule{
 	{unit, "./internal/lab/verify", "TestPromisesHoldUnderOverlappingFaults", needs{quiet: true}},
 	{integration, "./internal/lab/verify", "TestPromisesHoldUnderOverlappingFaultsOnTwoCores", needs{quiet: true}},
 	{integration, "./internal/lab/verify", "TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores", needs{quiet: true}},
+	{integration, "./integration/faults", "TestPromisesHold/lost_racks", needs{quiet: true}},
+	{integration, "./integration/faults", "TestPromisesHold/lost_zones", needs{quiet: true}},
 	{integration, "./integration/operator", "TestAClusterWithoutZonesRaisesNoAlert", needs{quiet: true}},
 	{integration, "./integration/operator", "TestAlertsAndDashboardFitARealCluster", needs{quiet: true}},
 	{integration, "./integration/writers", "TestJavaGetsPastASilentHostOfAName", needs{quiet: true}},
