@@ -50,6 +50,7 @@ func TestBillsAreRightOrAnErrorInAStorm(test *testing.T) {
 	test.Parallel()
 	p := startPostgres(test)
 	t := &storm{billingTrial: billingTrial{newMirrorTrial(test, startLab(test), p, "storm"), p, p.connect(test)}, random: chance.Of(test), scale: 2}
+	t.strict = true
 	must(t, t.conn.QueryRow(t.Context(), `SHOW data_directory`).Scan(&t.data), t.bill(t.random.Perm(300)...))
 	t.keepBilling(300)
 	t.edit()

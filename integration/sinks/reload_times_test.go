@@ -36,8 +36,8 @@ func TestALedgerThatIsBehindBillsTheTimeBeforeAnOrderAsItWas(t *testing.T) {
 	d.order(0, "reload", "--tables", d.file)
 	d.take()
 	at := d.switchedAt()
-	if at < d.lastOrder().Ordered {
-		t.Errorf("the rules have changed at %s, before their order", at)
+	if at < d.lastOrder().Ordered || at > l.now(t) {
+		t.Errorf("the rules have changed at %s, which is before their order or in the future", at)
 	}
 	ruleAt := func(ts client.Timestamp) rule {
 		return map[bool]rule{true: smallOnly, false: largeOmits}[ts <= at]
