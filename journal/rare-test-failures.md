@@ -195,4 +195,4 @@ That is no fix of [the largest transactions on crowded cores](bugs/a-large-commi
 
 `TestPromisesHold/lost_racks` and `lost_zones` failed in a run at a load average of 500 to 700, beside eight other workloads. Both histories were clean. Each fault first waits until `status` says that the cluster is ready, amid splits and moves. The first waited two minutes in vain, and the second until its 40 s were over. Two runs of this test had also failed to recover in time in an earlier crowded run.
 
-We did not find out what `status` lacked, since the scheduler removes a failed test's files. The same commands then lost two racks and two zones, at a load average of 400. That is no explanation, and the known issues list it. The two runs judge time, so they keep their limits and seeds, and now run in the quiet stage.
+We did not find out what `status` lacked, since the scheduler removes a failed test's files. The same commands then lost two racks and two zones, at a load average of 400. That is no explanation. [A follower that stayed behind](bugs/a-follower-with-a-slow-disk-stayed-behind.md), which was found and fixed just afterwards, may have been the cause, but the earlier failures came before that bug. So the known issues list it. The two runs judge time, so they keep their limits and seeds, and now run in the quiet stage.

@@ -6,4 +6,6 @@
 
 **Cause.** Only the refusal of the very last shortened probe lets entries go again. Each refusal waits for a sync, and by then the next probe has left out more.
 
-**Fix.** [The patch](a-follower-with-a-slow-disk-stayed-behind.patch) takes the refusal of any shortened probe, and has the test, which fails without it. It can change the course of the simulation's seeds, so run those when you apply it.
+**Fix.** The refusal of any shortened probe lets the entries go again.
+
+**Test.** `TestAFollowerWithASlowDiskGetsDroppedEntriesWhileWritesGoOn` fails without that.

@@ -38,7 +38,7 @@ func (rep *replication) refused(r *replica, m *peers.Message) {
 	switch {
 	case p.State == tracker.StateReplicate && m.Index > p.Match, p.State == tracker.StateProbe && m.Index == p.Next-1:
 		f.forgetSent()
-	case p.State == tracker.StateProbe && m.Index == f.assumed:
+	case p.State == tracker.StateProbe && p.Match < m.Index && m.Index <= f.assumed:
 		f.forgetSent()
 		rep.probeFollower(r, m.From)
 	}

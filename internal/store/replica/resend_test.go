@@ -128,3 +128,34 @@ func TestRefusalsOfAppendsThatWereUnderWayDrawOneCopy(t *testing.T) {
 		t.Fatalf("%d entries were sent again, of %d", again, written)
 	}
 }
+
+// Each refusal comes only after the next probe, which has left out more.
+func TestAFollowerWithASlowDiskGetsDroppedEntriesWhileWritesGoOn(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, 3)
+	c.run(time.Second)
+	leader, n, out := c.nodes[1].replica("k"), c.nodes[3], c.link(1, 3)
+	out.held = true
+	c.put("k")
+	for i, encoded := range out.frames {
+		frame, err := peers.DecodeFrame(encoded)
+		c.must(err)
+		frame.Messages = nil
+		out.frames[i] = frame.Encode()
+	}
+	out.held = false
+	leader.reportUnreachable(n.replica("k").id)
+	dropped := leader.log.Last()
+	for range 10 {
+		n.diskHeld = true
+		for range 3 * probeAgainAfter / TickInterval {
+			c.put("k")
+			c.run(TickInterval)
+		}
+		n.diskHeld = false
+		c.turn()
+	}
+	if last := n.replica("k").log.Last(); last < dropped {
+		t.Fatalf("its log ends at %d of %d", last, leader.log.Last())
+	}
+}
