@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -18,19 +19,35 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
-// A logReader keeps the rows of a log. Unless it is lenient, each previous value must be the row that it has, or that without the phone.
+// A logReader keeps the rows of a log. Unless it is lenient, each previous value must be the row that it has.
 type logReader struct {
 	t       *testing.T
 	lenient bool
 	rows    map[string]string
 }
 
+// omitsPhone has, by a test's name, the two timestamps between which a reload takes the phone out of previous values.
+var omitsPhone sync.Map
+
+// takeAt is take for a log that has previous values.
+func (r *logReader) takeAt(name, ts, key, before, after string) {
+	at, err := strconv.ParseUint(ts, 10, 64)
+	must(r.t, err)
+	if during, ok := omitsPhone.Load(name); ok && before == strings.Replace(r.rows[key], `,"phone":"555"`, "", 1) {
+		if span := during.([2]client.Timestamp); span[0] < client.Timestamp(at) && client.Timestamp(at) <= span[1] {
+			before = r.rows[key]
+		}
+	}
+	r.take(key, before, after)
+}
+
 // take is given empty texts for rows that are not there.
 func (r *logReader) take(key, before, after string) {
-	if had := r.rows[key]; !r.lenient && before != had && before != strings.Replace(had, `,"phone":"555"`, "", 1) {
+	if !r.lenient && r.rows[key] != before {
 		r.t.Fatalf("the log takes back %q for %s, which had %q", before, key, r.rows[key])
 	}
 	if r.rows[key] = after; after == "" {
@@ -53,17 +70,22 @@ var reloadedKinds = map[string]reloadedKind{
 		return []string{"kafka", "--brokers", k.Addr, "--debezium", "--debezium-schemas=false", "--topic-partitions=2"}, func() map[string]string {
 			r := logReader{t, lenient, map[string]string{}}
 			for _, record := range consume(t, k, name+"_invoices") {
-				var e struct{ Before, After struct{ Key, Value string } }
+				var e struct {
+					Before, After struct{ Key, Value string }
+					Source        struct {
+						TS string `json:"commit_ts"`
+					}
+				}
 				if record.Value != nil {
 					must(t, json.Unmarshal(record.Value, &e))
-					r.take(cmp.Or(e.After.Key, e.Before.Key), e.Before.Value, e.After.Value)
+					r.takeAt(t.Name(), e.Source.TS, cmp.Or(e.After.Key, e.Before.Key), e.Before.Value, e.After.Value)
 				}
 			}
 			return r.rows
 		}
 	},
 	"posts": func(t *testing.T, _ *lab, name string, lenient bool) ([]string, func() map[string]string) {
-		type event struct{ Table, Key, Before, Value string }
+		type event struct{ Table, TS, Key, Before, Value string }
 		var mu sync.Mutex
 		var events []event
 		taken := map[string]int{}
@@ -88,7 +110,7 @@ var reloadedKinds = map[string]reloadedKind{
 			r := logReader{t, lenient, map[string]string{}}
 			for _, e := range events {
 				if e.Table == name+"_invoices" {
-					r.take(e.Key, e.Before, e.Value)
+					r.takeAt(t.Name(), e.TS, e.Key, e.Before, e.Value)
 				}
 			}
 			return r.rows
@@ -165,13 +187,17 @@ func TestEachKindTakesNewRulesAmidALoadAndRetiresATable(t *testing.T) {
 			r.declare(smallOnly)
 			stop := r.write()
 			r.binary = outside.Earlier(t, "c8955f36")
-			r.sink("--until", l.now(t).String()).exits(0, "")
+			loaded := l.now(t)
+			r.sink("--until", loaded.String()).exits(0, "")
 			r.binary = ""
 			settle := func(p process, with rule) {
 				t.Helper()
 				r.awaitDone()
 				p.kill()
 				until := l.now(t)
+				if !with.hasPhone {
+					omitsPhone.Store(t.Name(), [2]client.Timestamp{loaded, until})
+				}
 				r.sink("--until", until.String()).exits(0, "")
 				if name == "search" { // It has changes beyond its checkpoint.
 					stop()
