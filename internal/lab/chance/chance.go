@@ -17,10 +17,11 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/note"
 )
 
-const variable, byName = "RANGEFEED_SEED", "name"
+// The command takes the first for its own --seed, so only a number may be given there.
+const variable, namesVariable = "RANGEFEED_SEED", "RANGEFEED_TEST_SEEDS_BY_NAME"
 
 // ByName is the entry for the tests' environment that makes each seed follow from its test's name.
-const ByName = variable + "=" + byName
+const ByName = namesVariable + "=1"
 
 type draw struct {
 	seed   uint64
@@ -49,12 +50,13 @@ func drawOf(t testing.TB) draw {
 		return d.(draw)
 	}
 	seed := rand.Uint64()
-	if given := os.Getenv(variable); given == byName {
+	if os.Getenv(namesVariable) != "" {
 		seed = hashOf(t.Name())
-	} else if given != "" {
+	}
+	if given := os.Getenv(variable); given != "" {
 		var err error
 		if seed, err = strconv.ParseUint(given, 10, 64); err != nil {
-			t.Errorf("%s must be a number, or %q: %v", variable, byName, err)
+			t.Errorf("%s must be a number: %v", variable, err)
 		}
 	}
 	d, late := draws.LoadOrStore(t.Context(), draw{seed, rand.New(&lockedSource{source: rand.NewPCG(seed, 0)})})

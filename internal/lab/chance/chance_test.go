@@ -46,6 +46,7 @@ func (n namesake) Name() string { return n.name }
 func TestTheSeedFollowsFromTheNameAlone(t *testing.T) {
 	key, value, _ := strings.Cut(ByName, "=")
 	t.Setenv(key, value)
+	t.Setenv(variable, "")
 	choose := func(name string) (choice uint64) {
 		t.Run("", func(t *testing.T) { choice = Of(namesake{t, name}).Uint64() })
 		return choice
