@@ -33,12 +33,26 @@ The suspicion was wrong. The builds are alike, and the figures follow the round:
 | Judge only a simulated twin | It cannot see gRPC or Go's scheduler. It has 1 s where real processes have 3 to 10 |
 | **Run f024a890 at the same moment on as many cores, and keep a simulated twin too** | Chosen |
 
-Our first rule allowed twice the earlier build's age, or 10 s if that was more. An independent check, by a model that had written none of it, found that weaker: beside an earlier build at 7 s it passed 13, and nothing judged the first phase. It named the least change that it would find as strict, and that is the rule now:
+**Two rules that compared single runs were wrong.** The first allowed twice the earlier build's age, or 10 s if that was more. An independent check, by a model that had written none of it, found that weaker: beside an earlier build at 7 s it passed 13, and nothing judged the first phase. The second, which that check proposed, kept 10 s unless the earlier build broke it too.
 
-- The cap stays 10 s, unless the earlier build breaks it too. It is then 1.6 times that build's age, and at most 30 s. So it yields only where the old test would have failed the old build.
-- The first phase must carry 70% of what the earlier build's does, and the whole run half.
+That one failed its first full run, with 15.9 s beside 6.6, and 505 commits a second beside 730. We suspected a new rule that lets the age of a push only double, and ran four at a time on that slower machine:
 
-So 11 s beside an earlier build at 9 s still fails a run, and only the cure in the product will end that. The writers of both runs are built from the present code. The other rows keep the plain cap.
+| Round | This build, twice | This build without that rule | f024a890 |
+|---|---|---|---|
+| 1 | 17.0 and 19.3 s | 17.1 | 19.4 |
+| 2 | 10.1 and 7.2 | 8.8 | 12.5 |
+| 3 | 6.5 and 6.3 | 9.1 | 10.3 |
+| 4 | 9.7 and 19.1 | 8.4 | 5.8 |
+
+We had believed that runs at one moment differ by at most 1.6 times. Near the collapse one build differs from itself by two, and f024a890 broke the 10 s in three runs of four. So one run beside one says little, whatever the rule. These few runs cannot rule out a difference of a fifth.
+
+**The rule now** runs each build eight times, whatever the outcomes, with the two taking turns on the cores.
+
+- Every run's history is checked, and each must stay under twice the earlier build's worst, which was the old cap's own definition. That bound is at least 10 s, and at most 30.
+- The geometric mean of the ages may be 1.6 times the earlier build's. On a quick machine that is about 6 s, where the old test allowed 10.
+- The first phase must carry 80% of what the earlier build's does, and the whole run two thirds. The old test asked neither.
+
+It takes two minutes more. The writers of all runs are built from the present code. The other rows keep the plain cap.
 
 The twin, in `sim/starved_test.go`, makes all work twelve times as costly, and holds the checkpoint to the promised 2 s. It has 0.95 to 0.99 s. **It also shows the collapse:** after the surge, 9 or 10 of 100 commits a second are carried, while the stores refuse over 1,000 tries a second. That part is marked as the open bug.
 

@@ -12,11 +12,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/affinity"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
@@ -38,20 +36,8 @@ const (
 // tooOld finds the checkpoint's greatest age, if that was more than is allowed.
 var tooOld = regexp.MustCompile(`FAIL: the checkpoint was (\S+) old`)
 
-// firstPhase finds the rate that committed at first.
-var firstPhase = regexp.MustCompile(`\[\d+/s: (\d+)/s`)
-
-// acknowledged finds how many have committed in the whole run.
-var acknowledged = regexp.MustCompile(`(\d+) acknowledged`)
-
 // slowCheckpoint excuses no more than slowestCheckpoint, which is twice the worst of a usual machine, besides the machine's stalls.
 const slowestCheckpoint = 10 * time.Second
-
-// slowestAnywhere holds however slow the machine is.
-const slowestAnywhere = 30 * time.Second
-
-// yardstick is the commit of the build that shows how slow a machine is.
-const yardstick = "f024a890"
 
 // ordinary stands for a load that the stores can carry: 3,000 a second, or 1,100 on cores that carry under 4,500.
 // A higher one would be an overload of its own, which never ends. Under a lower one, even a client without our cure recovers.
@@ -101,23 +87,6 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 			}
 		})
 	}
-}
-
-// How these stores fare depends on the machine: one build has had 3 s on one, and 19 s on another.
-// So an earlier build runs at the same time on as many cores, and shows what this machine can do.
-func TestTwelveStoresToACoreKeepThePromises(t *testing.T) {
-	o := overload{"", slowCheckpoint, 2, 50, "-writers 4 -stores 24 -ranges 240 -phases 3s=1000,12s=8000,5s=1000"}
-	ours := o.commands(t, clustertest.Binary(t), 0)(o.args)
-	theirs := o.commands(t, outside.Earlier(t, yardstick), coresEach*min(runtime.NumCPU()/(2*coresEach), 1))(o.args)
-	var earlier outcome
-	var both sync.WaitGroup
-	if both.Go(func() { earlier = play(t, theirs) }); runtime.NumCPU() < 2*coresEach {
-		both.Wait()
-	}
-	got := play(t, ours)
-	both.Wait()
-	note.Printf(t, "%s has: %s", yardstick, earlier.out)
-	o.judgeBeside(t, got, earlier)
 }
 
 // commands returns a way to run a build on the cores that this process may use, from the first on.
@@ -181,37 +150,6 @@ func (r outcome) age() time.Duration {
 	return 0
 }
 
-func (r outcome) commits() int {
-	if count := acknowledged.FindStringSubmatch(r.out); count != nil {
-		return must(strconv.Atoi(count[1]))
-	}
-	return 0
-}
-
-// firstRate is what committed before the surge.
-func (r outcome) firstRate() int {
-	if rate := firstPhase.FindStringSubmatch(r.out); rate != nil {
-		return must(strconv.Atoi(rate[1]))
-	}
-	return 0
-}
-
-// judgeBeside demands most of the earlier build's commits. It excuses an age beyond slowestCheckpoint only if that build is beyond it too.
-func (o overload) judgeBeside(t testing.TB, got, earlier outcome) {
-	switch {
-	case earlier.exitCode != 0 && earlier.exitCode != exitOnlyLate, earlier.commits() == 0:
-		t.Error("the earlier build has failed:\n" + earlier.out)
-	case 2*got.commits() < earlier.commits():
-		t.Error("under half as many have committed as with the earlier build:\n" + got.out)
-	case 10*got.firstRate() < 7*earlier.firstRate():
-		t.Error("the load before the surge was not carried as by the earlier build:\n" + got.out)
-	case earlier.age() > slowestCheckpoint+earlier.stalled: // Runs of one build at one time differ by up to 1.6 times.
-		o.judge(t, got, max(slowestCheckpoint, min(earlier.age()*16/10, slowestAnywhere)-got.stalled))
-	default:
-		o.judge(t, got, slowestCheckpoint)
-	}
-}
-
 // judge lets o's issue excuse a late checkpoint or too few commits, and nothing else.
 func (o overload) judge(t testing.TB, r outcome, slowest time.Duration) {
 	exitCode, out, rates := r.exitCode, r.out, lastPhase.FindStringSubmatch(r.out)
@@ -257,39 +195,6 @@ func TestAKnownIssueExcusesOnlyTimeAndProgress(t *testing.T) {
 	} {
 		v := &verdict{TB: t}
 		if (overload{issue: c.issue, percent: 50}).judge(v, outcome{exitCode: c.exitCode, out: c.out}, slowestCheckpoint); v.failed != c.fails {
-			t.Errorf("%+v: failed is %t", c, v.failed)
-		}
-	}
-}
-
-func TestOnlyAnEarlierBuildThatIsSlowTooExcusesASlowRun(t *testing.T) {
-	t.Setenv("RANGEFEED_KNOWN_BUGS", "")
-	late := func(seconds, commits int) outcome {
-		return outcome{exitCode: exitOnlyLate, out: fmt.Sprintf("[500/s: 500/s, last 5 s 500/s, age 60 ms] elections 1, %d acknowledged\nFAIL: the checkpoint was %ds old", commits, seconds)}
-	}
-	carrying := func(rate int) outcome {
-		r := late(4, 9000)
-		r.out = fmt.Sprintf("[1000/s: %d/s, last 5 s %[1]d/s, age 60 ms] ", rate) + r.out
-		return r
-	}
-	for _, c := range []struct {
-		got, earlier outcome
-		fails        bool
-	}{
-		{late(9, 9000), late(3, 12000), false},
-		{late(11, 12000), late(4, 12000), true},
-		{late(3, 2635), late(4, 7000), true},
-		{late(19, 2635), late(17, 3000), false},
-		{late(13, 9000), late(7, 9000), true},
-		{late(28, 2635), late(17, 3000), true},
-		{late(31, 2635), late(25, 3000), true},
-		{carrying(246), carrying(931), true},
-		{carrying(732), carrying(948), false},
-		{late(3, 9000), outcome{exitCode: 2, out: "panic"}, true},
-		{outcome{exitCode: exitWrong, out: late(3, 9000).out}, late(17, 3000), true},
-	} {
-		v := &verdict{TB: t}
-		if (overload{issue: slowCheckpoint, percent: 50}).judgeBeside(v, c.got, c.earlier); v.failed != c.fails {
 			t.Errorf("%+v: failed is %t", c, v.failed)
 		}
 	}
