@@ -44,12 +44,15 @@ That one failed its first full run, with 15.9 s beside 6.6, and 505 commits a se
 | 3 | 6.5 and 6.3 | 9.1 | 10.3 |
 | 4 | 9.7 and 19.1 | 8.4 | 5.8 |
 
+In the first phase those runs committed 506 to 842 a second with this build, and 473 to 817 with f024a890. In all they committed 5,619 to 8,192, and 3,341 to 9,241.
+
 We had believed that runs at one moment differ by at most 1.6 times. Near the collapse one build differs from itself by two, and f024a890 broke the 10 s in three runs of four. So one run beside one says little, whatever the rule. These few runs cannot rule out a difference of a fifth.
 
 **The rule now** runs each build eight times, whatever the outcomes, with the two taking turns on the cores.
 
 - Every run's history is checked, and each must stay under twice the earlier build's worst, which was the old cap's own definition. That bound is at least 10 s, and at most 30.
 - The geometric mean of the ages may be 1.6 times the earlier build's. On a quick machine that is about 6 s, where the old test allowed 10.
+- The test fails if two runs are over 10 s where none of the earlier build's is, or if four more are. A second independent check, again by a model, found the rule as strict as the old cap only with this condition. It estimates that equal builds can so fail one time in ten, on a machine where the usual age is near 10 s. Only the cure in the product will end that.
 - The first phase must carry 80% of what the earlier build's does, and the whole run two thirds. The old test asked neither.
 
 It takes two minutes more. The writers of all runs are built from the present code. The other rows keep the plain cap.

@@ -51,10 +51,11 @@ func TestTwelveStoresToACoreKeepThePromises(t *testing.T) {
 	o.judgeBeside(t, outcomes[0][:], outcomes[1][:])
 }
 
-// A tally has the geometric means of some runs, and the greatest age of any.
+// A tally has the geometric means of some runs, the greatest age of any, and how many were beyond slowestCheckpoint.
 type tally struct {
 	age, firstRate, commits float64
 	worst                   time.Duration
+	beyond                  int
 }
 
 func tallyOf(runs []outcome) tally {
@@ -73,29 +74,37 @@ func tallyOf(runs []outcome) tally {
 			return 0
 		}
 	}
-	all := tally{age: mean(func(r outcome) float64 { return max(r.age(), *allowed).Seconds() }), firstRate: mean(count(firstPhase)), commits: mean(count(acknowledged))}
+	all := tally{age: mean(func(r outcome) float64 { return max(r.age()-r.stalled, *allowed).Seconds() }), firstRate: mean(count(firstPhase)), commits: mean(count(acknowledged))}
 	for _, r := range runs {
-		all.worst = max(all.worst, r.age()-r.stalled)
+		if all.worst = max(all.worst, r.age()-r.stalled); r.age()-r.stalled > slowestCheckpoint {
+			all.beyond++
+		}
 	}
 	return all
 }
 
 func (all tally) String() string {
-	return fmt.Sprintf("an age of %.1f s and %s at worst, %.0f commits a second at first, and %.0f in all", all.age, all.worst, all.firstRate, all.commits)
+	return fmt.Sprintf("an age of %.1f s and %s at worst, %d runs beyond %s, %.0f commits a second at first, and %.0f in all",
+		all.age, all.worst, all.beyond, slowestCheckpoint, all.firstRate, all.commits)
 }
 
 // judgeBeside holds the usual run to the earlier build's, and each run to twice the worst that is known of this machine.
 func (o overload) judgeBeside(t testing.TB, ours, theirs []outcome) {
 	if i := slices.IndexFunc(theirs, func(r outcome) bool {
-		return r.exitCode != 0 && r.exitCode != exitOnlyLate || !acknowledged.MatchString(r.out)
+		return r.exitCode != 0 && r.exitCode != exitOnlyLate
 	}); i >= 0 {
 		t.Error("the earlier build has failed:\n" + theirs[i].out)
 		return
 	}
 	got, earlier := tallyOf(ours), tallyOf(theirs)
 	both := fmt.Sprintf("this build has %s; %s has %s", got, yardstick, earlier)
-	if note.Printf(t, "%s", both); got.age > 1.6*earlier.age || got.firstRate < 0.8*earlier.firstRate || 3*got.commits < 2*earlier.commits {
-		t.Error(both)
+	switch note.Printf(t, "%s", both); {
+	case earlier.firstRate == 0 || earlier.commits == 0:
+		t.Error("a run of the earlier build has committed nothing, so there is no yardstick: " + both)
+	case got.age > 1.6*earlier.age, got.firstRate < 0.8*earlier.firstRate, 3*got.commits < 2*earlier.commits:
+		t.Error("the usual run is worse: " + both)
+	case earlier.beyond == 0 && got.beyond >= 2, got.beyond >= earlier.beyond+4:
+		t.Error("too many runs are beyond the cap: " + both)
 	}
 	for _, r := range ours {
 		o.judge(t, r, min(max(slowestCheckpoint, 2*earlier.worst), slowestAnywhere))
@@ -116,16 +125,20 @@ func TestOnlyAnEarlierBuildThatIsSlowTooExcusesASlowRun(t *testing.T) {
 		ours, theirs []outcome
 		fails        bool
 	}{
-		"alike on a quick machine":       {runs(910, 10000, 3, 4, 5, 7), quick, false},
-		"alike on a slow one":            {runs(650, 6000, 7, 10, 17, 19), slow, false},
-		"one run beyond the cap":         {runs(931, 12000, 3, 3, 3, 11), quick, true},
-		"always older, within the cap":   {runs(931, 12000, 7, 7, 7, 7), quick, true},
-		"always older on a slow machine": {runs(700, 7000, 19, 19, 19, 19), slow, true},
-		"one run beyond any cap":         {runs(700, 7000, 6, 6, 6, 31), slow, true},
-		"the first load is not carried":  {runs(700, 12000, 3, 4, 4, 4), quick, true},
-		"too few commit in all":          {runs(931, 7000, 3, 4, 4, 4), quick, true},
-		"the earlier build has crashed":  {quick, []outcome{{exitCode: 2, out: "panic"}}, true},
-		"one history is wrong":           {append([]outcome{{exitCode: exitWrong, out: quick[0].out}}, quick...), slow, true},
+		"alike on a quick machine":          {runs(910, 10000, 3, 4, 5, 7), quick, false},
+		"alike on a slow one":               {runs(650, 6000, 7, 10, 17, 19), slow, false},
+		"one run beyond the cap":            {runs(931, 12000, 3, 3, 3, 11), quick, true},
+		"always older, within the cap":      {runs(931, 12000, 7, 7, 7, 7), quick, true},
+		"always older on a slow machine":    {runs(700, 7000, 19, 19, 19, 19), slow, true},
+		"one run beyond any cap":            {runs(700, 7000, 6, 6, 6, 31), slow, true},
+		"the first load is not carried":     {runs(700, 12000, 3, 4, 4, 4), quick, true},
+		"too few commit in all":             {runs(931, 7000, 3, 4, 4, 4), quick, true},
+		"always beyond the cap":             {runs(700, 7000, 11, 11, 11, 11, 11, 11, 11, 11), runs(700, 7000, 7, 7, 7, 7, 7, 7, 7, 7), true},
+		"far more often beyond it":          {runs(700, 7000, 11, 11, 11, 11, 11, 11, 11, 11), runs(700, 7000, 7, 7, 7, 7, 7, 7, 7, 11), true},
+		"twice beyond it, and never":        {runs(700, 7000, 7, 7, 11, 11), runs(700, 7000, 7, 7, 7, 7), true},
+		"the earlier build commits nothing": {quick, append(runs(0, 12000, 4), quick...), true},
+		"the earlier build has crashed":     {quick, []outcome{{exitCode: 2, out: "panic"}}, true},
+		"one history is wrong":              {append([]outcome{{exitCode: exitWrong, out: quick[0].out}}, quick...), slow, true},
 	} {
 		v := &verdict{TB: t}
 		if (overload{issue: slowCheckpoint, percent: 50}).judgeBeside(v, c.ours, c.theirs); v.failed != c.fails {
