@@ -55,7 +55,7 @@ We had believed that runs at one moment differ by at most 1.6 times. Near the co
 - The test fails if two runs are over 10 s where none of the earlier build's is, or if four more are. A second independent check, again by a model, found the rule as strict as the old cap only with this condition. It estimates that equal builds can so fail one time in ten, on a machine where the usual age is near 10 s. Only the cure in the product will end that.
 - The first phase must carry 80% of what the earlier build's does, and the whole run two thirds. The old test asked neither.
 
-It takes two minutes more. The writers of all runs are built from the present code. The other rows keep the plain cap.
+Its first run had 12.3 s against f024a890's 13.1, and 570 commits a second at first against 589. It takes two and a half minutes more. The writers of all runs are built from the present code. The other rows keep the plain cap.
 
 The twin, in `sim/starved_test.go`, makes all work twelve times as costly, and holds the checkpoint to the promised 2 s. It has 0.95 to 0.99 s. **It also shows the collapse:** after the surge, 9 or 10 of 100 commits a second are carried, while the stores refuse over 1,000 tries a second. That part is marked as the open bug.
 
