@@ -62,9 +62,9 @@ func tallyOf(runs []outcome) tally {
 	mean := func(of func(outcome) float64) float64 {
 		var sum float64
 		for _, r := range runs {
-			sum += math.Log(of(r))
+			sum += math.Log2(of(r))
 		}
-		return math.Exp(sum / float64(len(runs)))
+		return math.Exp2(sum / float64(len(runs)))
 	}
 	count := func(pattern *regexp.Regexp) func(outcome) float64 {
 		return func(r outcome) float64 {
